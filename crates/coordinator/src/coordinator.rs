@@ -297,6 +297,10 @@ impl Coordinator {
                 }
                 return Change::ReplicaStatus;
             }
+            (NodeId::State { .. }, Message::DiskProgress) => {
+                self.pipeline.record_disk_progress(self.now);
+                return Change::Nothing;
+            }
             (NodeId::Coordinator(_), Message::HeightRequest(id)) => {
                 let report = Message::HeightReport {
                     id,

@@ -28,6 +28,9 @@ pub const LEADER_LEASE: Duration = Duration::from_millis(300);
 /// A leader whose messages take longer is slow whatever its load.
 pub const SLOW_LEADER_LATENCY: Duration = Duration::from_millis(125);
 
+/// A [`Message::DiskProgress`] shows for this long that the replica's disk advances.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Maximum length of [`ReplicaStatus::missing_slices`].
 pub const MAX_MISSING_SLICE_REPORTS: usize = 4;
 
@@ -115,6 +118,9 @@ pub enum Message {
         /// In the store's encoding.
         buckets: Bytes,
     },
+    /// Replica to its leader, and to the shards whose reads wait for its disk: blocks have read from
+    /// that disk since the last such message. From protocol 7 on.
+    DiskProgress,
 }
 
 impl From<Envelope> for Message {
@@ -145,6 +151,7 @@ impl Message {
                 phase: Phase::Lead(leadership),
                 ..
             }) if leadership.live_attempts.attempts.is_empty() => false,
+            Self::DiskProgress => false,
             _ => !self.is_poll(),
         }
     }

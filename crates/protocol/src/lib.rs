@@ -29,9 +29,9 @@ pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePla
 pub use backlog::Backlogs;
 pub use control::{
     AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
-    MAX_MISSING_SLICE_REPORTS, Message, Outcome, Phase, Query, QueryAnswer, RECEIPT_PARTITION,
-    RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, SLOW_LEADER_LATENCY, VersionReport,
-    VotingStatus,
+    MAX_MISSING_SLICE_REPORTS, Message, Outcome, PROGRESS_TIMEOUT, Phase, Query, QueryAnswer,
+    RECEIPT_PARTITION, RECENT_HEADER_COUNT, ReplicaHeartbeat, ReplicaStatus, SLOW_LEADER_LATENCY,
+    VersionReport, VotingStatus,
 };
 pub use digest_cache::DigestCache;
 pub use endpoint::{Effect, Endpoint};

@@ -109,6 +109,7 @@ impl Message {
             | Self::KeySubscription { .. }
             | Self::OpenKeys { .. }
             | Self::OpenBuckets { .. }
+            | Self::DiskProgress
             | Self::Run(_) => true,
         }
     }

@@ -84,7 +84,12 @@ impl Scope<'_> {
     /// Sends `read` of `slice` to its next replica.
     fn hedge_read(&mut self, slice: u16, read: &mut PartitionRead) {
         let (unreachable, backlogs) = (&self.environment.unreachable, self.outbox.backlogs());
-        if let Some((peer, retry)) = read.start_request(self.now, unreachable, backlogs) {
+        let request = read.start_request(self.now, unreachable, backlogs);
+        self.send_hedge(slice, read, request);
+    }
+
+    fn send_hedge(&mut self, slice: u16, read: &PartitionRead, request: Option<(NodeId, u8)>) {
+        if let Some((peer, retry)) = request {
             self.environment.counters.read_hedges += 1;
             self.send_read(peer, ReadId { slice, retry }, read);
         }
@@ -472,7 +477,15 @@ impl Attempt {
         for (slice, read) in self.iter_reads_mut() {
             let deadline = read.get_deadline(&scope.environment.hedge_policy);
             if deadline.is_some_and(|deadline| deadline <= scope.now) {
-                scope.hedge_read(slice, read);
+                let Environment {
+                    unreachable,
+                    hedge_policy,
+                    ..
+                } = scope.environment;
+                let backlogs = scope.outbox.backlogs();
+                let request =
+                    read.start_late_request(scope.now, unreachable, backlogs, hedge_policy);
+                scope.send_hedge(slice, read, request);
             }
         }
     }

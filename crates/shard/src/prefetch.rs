@@ -1,8 +1,11 @@
 //! The hedged read of one slice's keys from one partition.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use kiroa_protocol::{Backlogs, PartitionReplicas, ReadId, Timestamp};
+use kiroa_protocol::{Backlogs, PROGRESS_TIMEOUT, PartitionReplicas, ReadId, Timestamp};
 use kiroa_types::{KeyList, NodeId, ValueList};
 
 use crate::ShardOptions;
@@ -15,12 +18,22 @@ const REPEAT_MULTIPLE: u32 = 4;
 /// Without a sign of either, the replica is only slow. It is then asked again after the maximum
 /// delay, which doubles up to this multiple while the replica is reachable.
 const MAX_SLOW_MULTIPLE: u32 = 8;
+/// Hedges of slow reads may repeat one key in this many.
+const KEYS_PER_HEDGED_KEY: usize = 16;
+/// The credit for such hedges at a shard's start, in keys.
+const INITIAL_CREDIT_KEYS: isize = 2 << 10;
+/// Bound on that credit.
+const MAX_CREDIT_KEYS: isize = 64 << 10;
 
-/// Derives hedge delays from measured read latencies.
+/// Derives hedge delays from measured read latencies, and bounds the keys that hedges repeat. If all
+/// replicas are slow, a hedge only lengthens their queues.
 pub(crate) struct HedgePolicy {
     min_delay: Duration,
     max_delay: Duration,
     smoothed_latency: Duration,
+    credit_keys: isize,
+    /// When each replica last answered a read, or reported that its disk advances.
+    advanced_at: BTreeMap<NodeId, Timestamp>,
 }
 
 impl HedgePolicy {
@@ -29,7 +42,21 @@ impl HedgePolicy {
             min_delay: options.min_hedge_delay,
             max_delay: options.max_hedge_delay,
             smoothed_latency: Duration::ZERO,
+            credit_keys: INITIAL_CREDIT_KEYS,
+            advanced_at: BTreeMap::new(),
         }
+    }
+
+    pub(crate) fn record_progress(&mut self, now: Timestamp, replica: NodeId) {
+        self.advanced_at.insert(replica, now);
+    }
+
+    fn is_advancing(&self, now: Timestamp, replica: NodeId) -> bool {
+        (self.advanced_at.get(&replica)).is_some_and(|&time| now < time + PROGRESS_TIMEOUT)
+    }
+
+    fn add_credit(&mut self, key_count: usize) {
+        self.credit_keys = MAX_CREDIT_KEYS.min(self.credit_keys + key_count as isize);
     }
 
     fn record_latency(&mut self, latency: Duration) {
@@ -58,6 +85,10 @@ pub(crate) struct PartitionRead {
     /// The multiple of the maximum delay before a replica is asked again. `None` if the replica of
     /// the latest request has refused it or become unreachable.
     slow_multiple: Option<u32>,
+    /// The `retry` number of each request that the policy has charged.
+    charged_requests: Vec<u8>,
+    /// The earliest time of the next hedge, after the policy has refused one.
+    deferred_until: Timestamp,
     /// The number of requests that were sent at once. They name the stored keys, if there are any.
     initial_request_count: usize,
     /// Present once the read is complete, and empty once the slice has taken it.
@@ -87,6 +118,8 @@ impl PartitionRead {
             requests: Vec::new(),
             waiting_since: None,
             slow_multiple: None,
+            charged_requests: Vec::new(),
+            deferred_until: Timestamp::ZERO,
             initial_request_count: 0,
         }
     }
@@ -156,6 +189,40 @@ impl PartitionRead {
         Some((self.get_node(position), (self.requests.len() - 1) as u8))
     }
 
+    /// As [`Self::start_request`], once the deadline has passed. While a replica may only be slow,
+    /// the request needs the credit of `policy`.
+    pub(crate) fn start_late_request(
+        &mut self,
+        now: Timestamp,
+        unreachable: &BTreeSet<NodeId>,
+        backlogs: &Backlogs,
+        policy: &mut HedgePolicy,
+    ) -> Option<(NodeId, u8)> {
+        let is_working = |&(position, sent_at): &(usize, Timestamp)| {
+            let node = self.get_node(position);
+            !unreachable.contains(&node)
+                && (self
+                    .waiting_since
+                    .is_some_and(|it| now < it + policy.max_delay)
+                    || policy.is_advancing(now, node)
+                    || backlogs.is_in_transit(now, node, sent_at))
+        };
+        let is_charged = self.slow_multiple.is_some() && self.requests.iter().any(is_working);
+        // A further request to a working replica would only join its first.
+        let has_asked_all = self.requests.len() >= self.replicas.len();
+        let is_futile = has_asked_all && self.iter_nodes().all(|it| policy.is_advancing(now, it));
+        if is_charged && (policy.credit_keys <= 0 || is_futile) {
+            self.deferred_until = now + policy.get_delay(1);
+            return None;
+        }
+        let (node, retry) = self.start_request(now, unreachable, backlogs)?;
+        if is_charged {
+            policy.credit_keys -= self.keys.len() as isize;
+            self.charged_requests.push(retry);
+        }
+        Some((node, retry))
+    }
+
     /// Records the first request, and a second to another reachable replica if `is_duplicated`.
     /// Returns the replica and the `retry` number of each.
     pub(crate) fn start_initial_requests(
@@ -221,6 +288,13 @@ impl PartitionRead {
             };
             policy.record_latency(now.saturating_sub(start));
         }
+        let (position, sent_at) = self.requests[usize::from(retry)];
+        policy.record_progress(now, self.get_node(position));
+        policy.add_credit(self.keys.len().div_ceil(KEYS_PER_HEDGED_KEY));
+        // Among equally slow replicas a hedge can win by chance, but not in half the time.
+        if self.charged_requests.contains(&retry) && now - sent_at <= sent_at - self.requests[0].1 {
+            policy.add_credit(self.keys.len());
+        }
         self.values = Some(values);
     }
 
@@ -231,10 +305,16 @@ impl PartitionRead {
         let mut multiple = 1 << count.saturating_sub(1).min(16);
         if count >= self.replicas.len() {
             if let Some(multiple) = self.slow_multiple {
-                return Some(waiting_since + policy.max_delay * multiple);
+                return Some(
+                    self.deferred_until
+                        .max(waiting_since + policy.max_delay * multiple),
+                );
             }
             multiple *= REPEAT_MULTIPLE;
         }
-        Some(waiting_since + policy.get_delay(multiple))
+        Some(
+            self.deferred_until
+                .max(waiting_since + policy.get_delay(multiple)),
+        )
     }
 }

@@ -111,6 +111,9 @@ impl Shard {
                     false => self.environment.key_subscribers.remove(&from),
                 };
             }
+            Message::DiskProgress if matches!(from, NodeId::State { .. }) => {
+                self.environment.hedge_policy.record_progress(now, from)
+            }
             Message::HeightRequest(id) if matches!(from, NodeId::Coordinator(_)) => {
                 let live_attempts = self.fence.live_attempts();
                 let report = Message::HeightReport {

@@ -30,6 +30,14 @@ impl Attempts {
         self.fence.live_attempts().committed_height
     }
 
+    /// Returns the highest height that is committed, or has an attempt that `is_counted` accepts.
+    pub(crate) fn find_max_height(&self, is_counted: impl Fn(&LiveAttempt) -> bool) -> u64 {
+        let counted = self.iter_attempts().filter(|(_, it)| is_counted(&it.live));
+        counted.fold(self.get_committed_height(), |height, (version, _)| {
+            height.max(version.height)
+        })
+    }
+
     pub(crate) fn count_final_attempts(&self) -> usize {
         self.final_count
     }

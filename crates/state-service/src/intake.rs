@@ -1,6 +1,6 @@
 //! The shards' messages: the fence admits them, and they become reads or complete outputs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{
     Body, DigestCache, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
@@ -12,9 +12,10 @@ use crate::{
     attempts::{Attempt, Attempts},
     chain::Chain,
     contributions::{Contributions, Insertion},
+    disk_reads::DiskReadResult,
     error::Result,
     opening::{OpenInput, Subscriptions},
-    reads::{Read, ReadAction, ReadResult, Reads, check_readable},
+    reads::{Read, ReadAction, ReadResult, Reads},
     slot::StateSlot,
     state::LoadedState,
 };
@@ -94,12 +95,6 @@ impl Intake {
             Some((live, Body::ReadRequest { id, version, keys })) => {
                 let tag = live.get_tag();
                 self.contributions.insert_read_keys(tag, id.slice, &keys);
-                // The disk works while the read is parked.
-                if let Some(state) = slot.get_loaded_mut()
-                    && check_readable(state.chain(), version) == Ok(false)
-                {
-                    state.open_buckets(live.session.height, OpenInput::Keys(keys.clone()));
-                }
                 let (chain, read) = (slot.get_readable_chain(), Read::new(shard, id, keys));
                 (self.reads).handle_request(chain, (version, tag), live.read_version, read);
             }
@@ -170,7 +165,7 @@ impl Intake {
         match slot.get_loaded_mut() {
             Some(state) if !state.is_resident() => {
                 self.subscriptions.postpone_request(now, shard);
-                state.open_buckets(height, OpenInput::Keys(keys));
+                state.open_buckets(height, OpenInput::from_keys(keys));
             }
             _ => self
                 .actions
@@ -256,6 +251,16 @@ impl Intake {
     pub(crate) fn finish_read(&mut self, chain: Option<&Chain>, result: ReadResult) {
         let is_live = self.attempts.is_live(&result.get_tag());
         self.reads.finish_job(chain, result, is_live);
+    }
+
+    /// `chain` is present only while the replica may answer reads.
+    pub(crate) fn finish_disk_read(&mut self, chain: Option<&Chain>, result: DiskReadResult) {
+        self.reads.finish_disk_job(chain, result);
+    }
+
+    /// Lists the shards whose reads wait for the disk.
+    pub(crate) fn list_waiting_shards(&self) -> BTreeSet<NodeId> {
+        self.reads.iter_waiting_shards().collect()
     }
 
     /// `chain` is present only while the replica may answer reads.

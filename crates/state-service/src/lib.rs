@@ -31,6 +31,8 @@ mod collected;
 mod contributions;
 mod deadlines;
 mod disk_meter;
+mod disk_progress;
+mod disk_reads;
 mod epochs;
 mod error;
 mod fetched;

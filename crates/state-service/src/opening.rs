@@ -2,12 +2,15 @@
 //!
 //! It only fills the cache. A read or a staging whose keys were not opened reads the files itself.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kiroa_protocol::Timestamp;
 use kiroa_trie::{Store, StoreError};
-use kiroa_types::{KeyList, NodeId};
+use kiroa_types::{Key, KeyList, NodeId};
 
 /// Bound on the input bytes of the running jobs. Later inputs are dropped: the disk is saturated, and
 /// their buckets would evict those of the blocks before them.
@@ -15,18 +18,70 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 /// Time after which a shard that sends outputs but no keys is asked for them again.
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A job opens at most this many keys. Between two jobs, the disk turns to a lower height, the peers
+/// get the buckets so far, and work that no block needs any more ends.
+const KEYS_PER_JOB: usize = 2048;
+
+/// The part of a list of keys that no job has opened yet.
+pub(crate) struct KeyCursor {
+    keys: KeyList,
+    /// `None` before the first job. Sorted, so that the keys of one bucket share a job.
+    remaining_keys: Option<Vec<Key>>,
+}
+
+impl KeyCursor {
+    pub(crate) fn new(keys: KeyList) -> Self {
+        Self {
+            keys,
+            remaining_keys: None,
+        }
+    }
+
+    pub(crate) fn keys(&self) -> &KeyList {
+        &self.keys
+    }
+
+    pub(crate) fn is_finished(&self) -> bool {
+        self.remaining_keys.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// Opens the next keys for the block at `height`, and returns the buckets that it has read.
+    /// A failure finishes the cursor.
+    pub(crate) fn open_next_keys(
+        &mut self,
+        store: &Store,
+        height: u64,
+    ) -> Result<Bytes, StoreError> {
+        let keys = self.remaining_keys.get_or_insert_with(|| {
+            let mut keys = self.keys.as_keys().to_vec();
+            if keys.len() > KEYS_PER_JOB {
+                keys.sort_unstable_by_key(Key::get_prefix);
+            }
+            keys
+        });
+        let start = keys.len().saturating_sub(KEYS_PER_JOB);
+        let result = store.open_keys(&keys[start..], height);
+        keys.truncate(if result.is_ok() { start } else { 0 });
+        result
+    }
+}
+
 pub(crate) enum OpenInput {
     /// Keys whose buckets this replica reads.
-    Keys(KeyList),
+    Keys(KeyCursor),
     /// Buckets that a peer has read.
     Buckets(Bytes),
 }
 
 impl OpenInput {
-    fn count_bytes(&self) -> usize {
+    pub(crate) fn from_keys(keys: KeyList) -> Self {
+        Self::Keys(KeyCursor::new(keys))
+    }
+
+    fn get_bytes(&self) -> &Bytes {
         match self {
-            Self::Keys(keys) => keys.as_bytes().len(),
-            Self::Buckets(bytes) => bytes.len(),
+            Self::Keys(cursor) => cursor.keys.as_bytes(),
+            Self::Buckets(bytes) => bytes,
         }
     }
 }
@@ -37,38 +92,39 @@ pub(crate) struct OpenJob {
 }
 
 pub(crate) struct OpenResult {
-    height: u64,
-    input_bytes: usize,
+    job: OpenJob,
     /// The buckets that the job has read from disk.
     result: Result<Bytes, StoreError>,
 }
 
 impl OpenJob {
-    pub(crate) fn run(self, store: &Store) -> OpenResult {
-        OpenResult {
-            height: self.height,
-            input_bytes: self.input.count_bytes(),
-            result: match self.input {
-                OpenInput::Keys(keys) => store.open_keys(keys.as_keys()),
-                OpenInput::Buckets(bytes) => {
-                    store.import_buckets(&bytes);
-                    Ok(Bytes::new())
-                }
-            },
-        }
+    pub(crate) fn height(&self) -> u64 {
+        self.height
+    }
+
+    pub(crate) fn run(mut self, store: &Store) -> OpenResult {
+        let result = match &mut self.input {
+            OpenInput::Keys(cursor) => cursor.open_next_keys(store, self.height),
+            OpenInput::Buckets(bytes) => {
+                store.import_buckets(bytes, self.height);
+                Ok(Bytes::new())
+            }
+        };
+        OpenResult { job: self, result }
     }
 }
 
 impl OpenResult {
     pub(crate) fn height(&self) -> u64 {
-        self.height
+        self.job.height
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Opening {
-    /// The number of running jobs for each height.
-    job_counts: BTreeMap<u64, usize>,
+    /// The height and the input of each running job. Every host and attempt of a slice sends the
+    /// same keys.
+    inputs: BTreeSet<(u64, Bytes)>,
     pending_bytes: usize,
     dropped_key_count: u64,
 }
@@ -78,33 +134,44 @@ impl Opening {
         self.dropped_key_count
     }
 
-    /// Returns the job that opens `input` for the block at `height`, unless too many are pending.
+    /// Returns the job that opens `input` for the block at `height`, unless an equal one or too many
+    /// are pending.
     pub(crate) fn start_job(&mut self, height: u64, input: OpenInput) -> Option<OpenJob> {
         if self.pending_bytes >= MAX_PENDING_BYTES {
-            if let OpenInput::Keys(keys) = input {
-                self.dropped_key_count += keys.len() as u64;
+            if let OpenInput::Keys(cursor) = input {
+                self.dropped_key_count += cursor.keys.len() as u64;
             }
             return None;
         }
-        self.pending_bytes += input.count_bytes();
-        *self.job_counts.entry(height).or_default() += 1;
+        let bytes = input.get_bytes();
+        if !self.inputs.insert((height, bytes.clone())) {
+            return None;
+        }
+        self.pending_bytes += bytes.len();
         Some(OpenJob { height, input })
     }
 
-    pub(crate) fn finish_job(&mut self, result: OpenResult) -> Result<Bytes, StoreError> {
-        self.pending_bytes -= result.input_bytes;
-        let job_count = self.job_counts.get_mut(&result.height);
-        let job_count = job_count.expect("a job is counted until it finishes");
-        *job_count -= 1;
-        if *job_count == 0 {
-            self.job_counts.remove(&result.height);
+    /// Returns the buckets of `result`, and the job for its further keys if their block `is_needed`.
+    pub(crate) fn finish_job(
+        &mut self,
+        OpenResult { job, result }: OpenResult,
+        is_needed: bool,
+    ) -> (Result<Bytes, StoreError>, Option<OpenJob>) {
+        if is_needed && matches!(&job.input, OpenInput::Keys(cursor) if !cursor.is_finished()) {
+            return (result, Some(job));
         }
-        result.result
+        let bytes = job.input.get_bytes();
+        self.pending_bytes -= bytes.len();
+        let was_pending = self.inputs.remove(&(job.height, bytes.clone()));
+        assert!(was_pending, "a job is pending until it finishes");
+        (result, None)
     }
 
     /// Returns the height up to which staging would not read the same buckets as a running job.
     pub(crate) fn get_opened_height(&self, watermark_height: u64) -> u64 {
-        let mut pending = self.job_counts.range(watermark_height.saturating_add(1)..);
+        let mut pending = self
+            .inputs
+            .range((watermark_height.saturating_add(1), Bytes::new())..);
         pending.next().map_or(u64::MAX, |(height, _)| height - 1)
     }
 }
@@ -141,21 +208,16 @@ mod tests {
     #[test]
     fn only_the_jobs_of_uncommitted_heights_delay_staging_and_their_keys_are_bounded() {
         let (mut opening, chain) = (Opening::default(), create_chain());
-        let keys = KeyList::from_keys(&vec![Hash::ZERO; MAX_PENDING_BYTES / 32 / 4]);
-        let jobs = [3, 5, 5, 7].map(|height| {
-            opening
-                .start_job(height, OpenInput::Keys(keys.clone()))
-                .unwrap()
-        });
-        assert!(
-            opening
-                .start_job(8, OpenInput::Keys(keys.clone()))
-                .is_none()
-        );
-        assert_eq!(opening.dropped_key_count(), keys.len() as u64);
+        let key_count = MAX_PENDING_BYTES / 32 / 4;
+        let create_input =
+            |byte| OpenInput::from_keys(KeyList::from_keys(&vec![Hash([byte; 32]); key_count]));
+        let jobs = [(3, 0), (5, 0), (5, 1), (7, 0)]
+            .map(|(height, byte)| opening.start_job(height, create_input(byte)).unwrap());
+        assert!(opening.start_job(8, create_input(0)).is_none());
+        assert_eq!(opening.dropped_key_count(), key_count as u64);
         assert_eq!(opening.get_opened_height(2), 2);
         let heights = jobs.map(|job| {
-            opening.finish_job(job.run(chain.store())).unwrap();
+            opening.finish_job(job.run(chain.store()), false).0.unwrap();
             opening.get_opened_height(3)
         });
         assert_eq!(heights, [4, 4, 6, u64::MAX]);

@@ -3,16 +3,19 @@
 //! A read that is parked for its block's parent, when that is the very next version, is *prefetched*
 //! at the current one. Once the parent is staged, only its changes are applied to the values, which
 //! keeps the trie's cache misses and locks off the path from one block to the next. See
-//! `journal/parked-reads.md`.
+//! `journal/parked-reads.md`. In a paged store, a read first passes through [`DiskReads`].
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use kiroa_protocol::{Body, Envelope, JobClass, Metrics, ReadId, ReadRefusal, Tag};
 use kiroa_trie::{PrefetchedValues, Store, StoreError};
 use kiroa_types::{KeyList, NodeId, StateVersion, ValueList, limits::MAX_LIVE_SESSIONS};
 
-use crate::{chain::Chain, error::convert_store_error};
+use crate::{
+    chain::Chain,
+    disk_reads::{DiskReadJob, DiskReadResult, DiskReads},
+    error::convert_store_error,
+};
 
 /// Bound on the number of parked and running reads.
 const MAX_PENDING_READS: usize = 16_384;
@@ -46,6 +49,14 @@ impl Read {
         }
     }
 
+    pub(crate) fn shard(&self) -> NodeId {
+        self.shard
+    }
+
+    pub(crate) fn keys(&self) -> &KeyList {
+        &self.keys
+    }
+
     fn read_values(&self, store: &Store, version: StateVersion) -> Result<ValueList, StoreError> {
         // The prefetched version may have been discarded.
         let updated = self
@@ -72,8 +83,6 @@ pub(crate) struct ReadResult {
     reads: Vec<Read>,
     /// The values of each read; `None` after a prefetch.
     values: Option<Vec<Result<ValueList, StoreError>>>,
-    /// For each read of a paged store, the buckets that it took from disk.
-    buckets: Vec<Bytes>,
 }
 
 impl ReadJob {
@@ -94,10 +103,6 @@ impl ReadJob {
             mut reads,
             prefetch_version,
         } = self;
-        // The read itself reports a failure.
-        let buckets = (reads.iter().filter(|_| !store.is_resident()))
-            .filter_map(|read| store.open_keys(read.keys.as_keys()).ok())
-            .collect();
         let values = match prefetch_version {
             Some(version) => {
                 for read in &mut reads {
@@ -115,22 +120,13 @@ impl ReadJob {
                     .collect(),
             ),
         };
-        ReadResult {
-            key,
-            reads,
-            values,
-            buckets,
-        }
+        ReadResult { key, reads, values }
     }
 }
 
 impl ReadResult {
     pub(crate) fn get_tag(&self) -> Tag {
         self.key.1
-    }
-
-    pub(crate) fn buckets(&self) -> &[Bytes] {
-        &self.buckets
     }
 
     pub(crate) fn iter_errors(&self) -> impl Iterator<Item = &StoreError> {
@@ -140,6 +136,7 @@ impl ReadResult {
 
 pub(crate) enum ReadAction {
     Run(ReadJob),
+    RunOnDisk(DiskReadJob),
     Reply(NodeId, Envelope),
 }
 
@@ -154,6 +151,7 @@ struct ParkedReads {
 pub(crate) struct Reads {
     /// In order of the awaited height, so that a release visits only the lowest entries.
     parked: BTreeMap<ReadKey, ParkedReads>,
+    disk_reads: DiskReads,
     /// The number and the key bytes of the parked and running reads.
     pending_count: usize,
     pending_bytes: usize,
@@ -236,9 +234,34 @@ impl Reads {
             // A lookback read is not on the path between two blocks, so a prefetch only adds work.
             let is_lookback = key.0 != key.1.session.base_version;
             self.lookback_count += u64::from(is_lookback);
-            // A paged store is already opening the keys, and a prefetch would repeat those reads.
-            let is_resident = chain.is_some_and(|chain| chain.store().is_resident());
-            self.dispatch_reads(chain, key, vec![read], is_resident && !is_lookback);
+            // The disk also works for a read that will be parked.
+            let needs_disk =
+                |it: &&Chain| !it.store().is_resident() && check_readable(it, key.0).is_ok();
+            match chain.filter(needs_disk) {
+                Some(chain) => {
+                    let job = self.disk_reads.insert_read(chain, key, read);
+                    self.actions.extend(job.map(ReadAction::RunOnDisk));
+                }
+                None => self.dispatch_reads(chain, key, vec![read], !is_lookback),
+            }
+        }
+    }
+
+    /// Iterates over the shards whose reads wait for the disk. A shard may recur.
+    pub(crate) fn iter_waiting_shards(&self) -> impl Iterator<Item = NodeId> {
+        self.disk_reads.iter_shards()
+    }
+
+    /// Continues the job of `result`, or passes on the reads whose keys it has opened.
+    pub(crate) fn finish_disk_job(&mut self, chain: Option<&Chain>, mut result: DiskReadResult) {
+        let values = result.take_values();
+        let (job, reads) = self.disk_reads.finish_job(chain, result);
+        self.actions.extend(job.map(ReadAction::RunOnDisk));
+        for (key, read) in reads {
+            match values.as_ref().filter(|(version, _)| *version == key.0) {
+                Some((_, values)) => self.send_reply(key, read, Ok(values.clone())),
+                None => self.dispatch_reads(chain, key, vec![read], false),
+            }
         }
     }
 
@@ -322,8 +345,10 @@ impl Reads {
         }
     }
 
-    /// Drops the parked reads of the attempts that `is_live` rejects.
+    /// Drops the waiting reads of the attempts that `is_live` rejects.
     pub(crate) fn retain_attempts(&mut self, mut is_live: impl FnMut(&Tag) -> bool) {
+        let removed = self.disk_reads.remove_reads(|tag| !is_live(tag));
+        self.subtract_reads(&removed);
         let removed: Vec<_> = self
             .parked
             .extract_if(.., |(_, tag), _| !is_live(tag))

@@ -17,6 +17,8 @@ use crate::{
     catch_up::{CatchUp, CatchUpEvent, TransferProgress},
     deadlines::Deadlines,
     disk_meter::DiskMeter,
+    disk_progress::DiskProgress,
+    disk_reads::DiskReadResult,
     epochs::Epochs,
     error::{ReplicaError, Result, report_store_error},
     headers::is_header_chain,
@@ -58,6 +60,7 @@ enum Event {
     State(u64, StateEvent),
     CatchUp(CatchUpEvent),
     Read(ReadResult),
+    DiskRead(DiskReadResult),
     StopRecorded(RequestId, Result<(), StorageError>),
     Answered(Answer),
 }
@@ -85,6 +88,7 @@ pub struct Replica {
     intake: Intake,
     sharing: Sharing,
     disk_meter: DiskMeter,
+    disk_progress: DiskProgress,
     queries: Queries,
     catch_up: CatchUp,
     stop: Stop,
@@ -125,6 +129,7 @@ impl Replica {
             intake: Intake::new(partitioning, disk.identity.partition),
             sharing: Sharing::new(&disk.identity),
             disk_meter: DiskMeter::default(),
+            disk_progress: DiskProgress::default(),
             queries: Queries::default(),
             catch_up: CatchUp::new(&disk.identity, incarnation, &options),
             stop: Stop::default(),
@@ -267,7 +272,7 @@ impl Replica {
                         .sharing
                         .select_keys(state.log().durable_record(), &keys);
                     // The batch has no height yet, so it yields to every block and delays none.
-                    state.open_buckets(u64::MAX, OpenInput::Keys(keys));
+                    state.open_buckets(u64::MAX, OpenInput::from_keys(keys));
                 }
                 self.intake.store_keys(keys)
             }
@@ -432,15 +437,11 @@ impl Replica {
                 }
                 self.request_pass();
             }
+            Event::DiskRead(result) => {
+                self.share_buckets(result.height(), result.buckets(), outbox);
+                (self.intake).finish_disk_read(self.slot.get_readable_chain(), result)
+            }
             Event::Read(result) => {
-                let (record, height) = (
-                    self.slot.get_durable_record(),
-                    result.get_tag().session.height,
-                );
-                for buckets in result.buckets() {
-                    self.disk_meter.record_buckets(buckets.len());
-                    self.sharing.send_buckets(record, height, buckets, outbox);
-                }
                 if let Some(state) = self.slot.get_loaded()
                     && result
                         .iter_errors()
@@ -534,6 +535,7 @@ impl Replica {
             self.catch_up.advance_empty(deadlines, &self.epochs);
         }
         self.advance_state(deadlines, outbox)?;
+        self.report_disk_progress(now, outbox);
         let sources = StatusSources {
             incarnation: self.incarnation,
             slot: &self.slot,

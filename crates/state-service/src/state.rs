@@ -23,7 +23,7 @@ use crate::{
     headers::Headers,
     log::Log,
     maintenance::{Maintenance, MaintenanceAction, MaintenanceEvent},
-    opening::{OpenInput, OpenResult, Opening},
+    opening::{OpenInput, OpenJob, OpenResult, Opening},
     options::ReplicaOptions,
     replay::{ReplayedBlocks, is_replay_due, iter_replayable, replay_blocks},
     staging::{Change, Staging, StagingJob, StagingResult},
@@ -161,10 +161,15 @@ impl LoadedState {
     pub(crate) fn open_buckets(&mut self, height: u64, input: OpenInput) {
         let is_useful = !self.is_resident() && height > self.chain.get_watermark().height;
         if is_useful && let Some(job) = self.opening.start_job(height, input) {
-            self.run_job(JobClass::Disk { height }, |store, _| {
-                StateEvent::Opened(job.run(store))
-            });
+            self.run_open_job(job);
         }
+    }
+
+    fn run_open_job(&mut self, job: OpenJob) {
+        let height = job.height();
+        self.run_job(JobClass::Disk { height }, |store, _| {
+            StateEvent::Opened(job.run(store))
+        });
     }
 
     /// Returns whether the state cannot advance past a damaged segment that no peer can repair.
@@ -318,7 +323,11 @@ impl LoadedState {
         match event {
             StateEvent::Opened(result) => {
                 let height = result.height();
-                match self.opening.finish_job(result) {
+                let is_needed = height > self.chain.get_watermark().height
+                    && (height == u64::MAX || height <= attempts.find_max_height(|_| true));
+                let (buckets, next_job) = self.opening.finish_job(result, is_needed);
+                next_job.into_iter().for_each(|job| self.run_open_job(job));
+                match buckets {
                     Ok(buckets) => self
                         .actions
                         .push(StateAction::ShareBuckets(height, buckets)),
@@ -462,6 +471,10 @@ impl LoadedState {
             self.maintenance.record_commit(&self.chain);
             self.store_retry.record_commit();
         }
+        // Only the next final block may exceed the cache. A proposal may never leave it.
+        let next_height = self.chain.get_watermark().height + 1;
+        let is_final = next_height <= attempts.find_max_height(|live| live.is_final);
+        (self.chain.store()).pin_buckets(is_final.then_some(next_height));
         if let Some(height) = self.get_admission_height(epochs)
             && height <= self.chain.get_watermark().height
         {

@@ -83,6 +83,22 @@ impl Store {
         *self.read_counts.lock()
     }
 
+    /// Returns the number of buckets that blocks have read from files, without those of queries and
+    /// preloaded batches. It advances with each bucket, also during a call.
+    pub fn count_block_reads(&self) -> u64 {
+        self.block_read_count.load(Relaxed)
+    }
+
+    /// Keeps the buckets that were opened for the block at `height` cached, even above the memory
+    /// limit, and releases those of any other block.
+    pub fn pin_buckets(&self, height: Option<u64>) {
+        self.pinned_height.store(height.unwrap_or(0), Relaxed);
+    }
+
+    pub(crate) fn get_pinned_height(&self) -> Option<u64> {
+        Some(self.pinned_height.load(Relaxed)).filter(|&height| height > 0)
+    }
+
     /// Sets the limit on the sum of [`MemoryUsage`]. The cache follows it by itself, the rest only
     /// through the merges of [`Self::select_merge`]. It waits for no call.
     pub fn set_memory_limit(&self, byte_count: u64) {
@@ -126,7 +142,7 @@ impl Store {
         }
         let limit_bytes = remaining_bytes as usize / sizes.len().max(1);
         let trim_cache = |_, (_, stripe): (u64, &Stripe)| {
-            stripe.trim_cache(limit_bytes);
+            stripe.trim_cache(limit_bytes, self.get_pinned_height());
             Ok(())
         };
         run_tasks(sizes, excess_bytes as usize / OPEN_BUCKET_BYTES, trim_cache)

@@ -84,7 +84,7 @@ impl Successor {
             table.apply_changes(&changes, u32::MAX, reads)
         })
         .expect("segments in memory match their own index");
-        table.trim_cache(0);
+        table.trim_cache(0, None);
     }
 
     fn follow_cursor(&mut self) {

@@ -1,5 +1,7 @@
 //! The calls of a store that may need buckets from files.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use kiroa_types::{Key, StateVersion};
 use zerocopy::IntoBytes;
@@ -22,6 +24,13 @@ const LOOKUPS_PER_BUCKET: usize = 16;
 /// A round ends with the task whose buckets reach this size. A bucket has 40 times the size of its
 /// key, so reading all of a large call's at once would exceed the memory limit.
 const ROUND_BYTES: usize = 1 << 20;
+
+/// Whether the reads of a call count in [`Store::count_block_reads`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadPurpose {
+    Block,
+    Other,
+}
 
 /// The values of some keys, in their order.
 #[derive(Default)]
@@ -50,17 +59,19 @@ impl Store {
     /// attempts requested, so no worker and no lock waits for a file.
     pub(crate) fn run_attempts<T: Send, O: Send>(
         &self,
+        purpose: ReadPurpose,
         tasks: Vec<T>,
         record_count: usize,
         attempt: impl Fn(&mut T, &mut BucketReads) -> Result<O, Stall> + Sync,
     ) -> Result<Vec<O>, StoreError> {
-        let result = self.run_rounds(tasks, record_count, attempt);
+        let result = self.run_rounds(purpose, tasks, record_count, attempt);
         self.trim_caches();
         result
     }
 
     fn run_rounds<T: Send, O: Send>(
         &self,
+        purpose: ReadPurpose,
         tasks: Vec<T>,
         mut record_count: usize,
         attempt: impl Fn(&mut T, &mut BucketReads) -> Result<O, Stall> + Sync,
@@ -93,7 +104,11 @@ impl Store {
             ready = waiting.drain(..task_count).collect();
             let mut lists: Vec<_> = ready.iter_mut().map(|(_, _, reads)| reads).collect();
             let reader = self.reader.as_deref().unwrap_or(&SerialReader);
-            let counts = BucketReads::complete_requests(&mut lists, reader);
+            let counts = BucketReads::complete_requests(&mut lists, reader, || {
+                if purpose == ReadPurpose::Block {
+                    self.block_read_count.fetch_add(1, Relaxed);
+                }
+            });
             let mut totals = self.read_counts.lock();
             totals.bucket_count += counts.bucket_count;
             totals.byte_count += counts.byte_count;
@@ -103,7 +118,8 @@ impl Store {
 
     /// Reads the buckets of `keys` into the cache, so that later calls probably need no file.
     /// Returns the buckets that it has read, for another replica's [`Self::import_buckets`].
-    pub fn open_keys(&self, keys: &[Key]) -> Result<Bytes, StoreError> {
+    /// The block at `height` needs them; `u64::MAX` if it is not ordered yet.
+    pub fn open_keys(&self, keys: &[Key], height: u64) -> Result<Bytes, StoreError> {
         let check_key = |key| self.layout.check_key(key).map(|()| (key.get_prefix(), key));
         let groups = self
             .layout
@@ -111,15 +127,27 @@ impl Store {
         let tasks = (self.stripes.iter().zip(groups))
             .filter(|(stripe, keys)| !stripe.is_resident() && !keys.is_empty())
             .map(|(stripe, keys)| (stripe, sort_keys(keys.into_iter())));
-        let parts = self.run_attempts(tasks.collect(), keys.len(), |(stripe, keys), reads| {
-            stripe.view_open_keys(keys, reads, |_, table, keys| Ok(table.export_buckets(keys)))
-        })?;
+        let purpose = match height {
+            u64::MAX => ReadPurpose::Other,
+            _ => ReadPurpose::Block,
+        };
+        let parts = self.run_attempts(
+            purpose,
+            tasks.collect(),
+            keys.len(),
+            |(stripe, keys), reads| {
+                stripe.view_open_keys(keys, reads, |_, table, keys| {
+                    table.mark_buckets(keys, height, self.get_pinned_height());
+                    Ok(table.export_buckets(keys))
+                })
+            },
+        )?;
         Ok(parts.concat().into())
     }
 
     /// Caches the buckets in a result of [`Self::open_keys`] that have this store's hashes, and
     /// ignores the others. It reads no file, and `bytes` need not be trusted.
-    pub fn import_buckets(&self, bytes: &[u8]) {
+    pub fn import_buckets(&self, bytes: &[u8], height: u64) {
         let shared = SharedBuckets::decode(bytes);
         let mut buckets = shared.hash_buckets();
         buckets.retain(|it| self.layout.get_partition_range().covers(it.range));
@@ -128,7 +156,9 @@ impl Store {
             .chunk_by(|left, right| find_stripe(left) == find_stripe(right))
             .map(|buckets| (&self.stripes[find_stripe(&buckets[0])], buckets))
             .filter(|(stripe, _)| !stripe.is_resident())
-            .map(|(stripe, buckets)| stripe.import_buckets(buckets))
+            .map(|(stripe, buckets)| {
+                stripe.import_buckets(buckets, height, self.get_pinned_height())
+            })
             .sum();
         self.read_counts.lock().imported_count += bucket_count;
         self.trim_caches();

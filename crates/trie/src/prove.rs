@@ -12,6 +12,7 @@ use crate::{
     layout::extract_bits,
     node::{get_bit, is_leaf},
     paged::prove_paged_key,
+    paging::ReadPurpose,
     pair_tree::PairTree,
     path::Path,
     record::RecordRef,
@@ -37,24 +38,25 @@ impl Store {
         let top_nodes =
             (version.get_summary(stripe_index)).map_or(&[][..], |summary| &summary.top_nodes);
         let (stripe, reader) = (&self.stripes[stripe_index], self.create_reader(&version));
-        let mut proofs = self.run_attempts(vec![reader], 0, |reader, reads| {
-            let (tree, contents) = stripe.lock_hashes();
-            let path = reader.find_path(&contents.cursor)?;
-            let cursor = match &contents.table {
-                StripeTable::Resident(table) => HashedTable { table, tree: &tree },
-                StripeTable::Paged(table) => {
-                    return prove_paged_key(table, path, stripe_index, top_nodes, key, reads);
-                }
-            };
-            let mut prover = Prover {
-                cursor,
-                path,
-                stripe_index,
-                top_nodes,
-                layers: Vec::new(),
-            };
-            Ok(prover.prove_key(key, 0))
-        })?;
+        let mut proofs =
+            self.run_attempts(ReadPurpose::Other, vec![reader], 0, |reader, reads| {
+                let (tree, contents) = stripe.lock_hashes();
+                let path = reader.find_path(&contents.cursor)?;
+                let cursor = match &contents.table {
+                    StripeTable::Resident(table) => HashedTable { table, tree: &tree },
+                    StripeTable::Paged(table) => {
+                        return prove_paged_key(table, path, stripe_index, top_nodes, key, reads);
+                    }
+                };
+                let mut prover = Prover {
+                    cursor,
+                    path,
+                    stripe_index,
+                    top_nodes,
+                    layers: Vec::new(),
+                };
+                Ok(prover.prove_key(key, 0))
+            })?;
         let mut proof = proofs.remove(0);
         proof.prepend_subtrees(&version.list_stripe_roots(), stripe_index);
         Ok(PartialProof(proof))

@@ -9,6 +9,7 @@ use parking_lot::RwLockReadGuard;
 use crate::{
     Store, StoreError,
     buckets::MAX_RUN_DEPTH,
+    paging::ReadPurpose,
     reader::Reader,
     record::{Slot, ValuePool, append_record, append_value, compare_keys},
     shape::PrefixRange,
@@ -120,8 +121,11 @@ impl Store {
             .paged_stripes
             .iter()
             .map(|&(stripe, indexes)| (stripe, indexes.to_vec()));
-        let results =
-            self.run_attempts(tasks.collect(), keys.len(), |(stripe, indexes), reads| {
+        let results = self.run_attempts(
+            ReadPurpose::Other,
+            tasks.collect(),
+            keys.len(),
+            |(stripe, indexes), reads| {
                 indexes
                     .sort_unstable_by(|&left, &right| compare_keys(get_key(left), get_key(right)));
                 let keys: Vec<_> = indexes
@@ -130,7 +134,8 @@ impl Store {
                     .collect();
                 let values = reader.clone().read_paged_values(stripe, &keys, reads)?;
                 Ok((std::mem::take(indexes), values))
-            })?;
+            },
+        )?;
         for (indexes, values) in results {
             for (index, value) in indexes.into_iter().zip(values.iter()) {
                 batch.slots[index as usize] = batch.pool.store_value(value);

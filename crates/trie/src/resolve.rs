@@ -10,6 +10,7 @@ use crate::{
     changes::{StripeChanges, find_neighborhood},
     encoding::{Entry, parse_entries, resolve_entries},
     layout::extract_bits,
+    paging::ReadPurpose,
     paging::sort_keys,
     record::{add_to_counter, compare_keys},
     shape::PrefixRange,
@@ -102,25 +103,30 @@ impl Store {
     ) -> Result<WriteSet, StoreError> {
         let reader = self.create_key_reader(base)?;
         let indexes = (0..self.stripes.len()).collect();
-        let stripes = self.run_attempts(indexes, item_count, |&mut index, reads| {
-            let (stripe, mut reader) = (&self.stripes[index], reader.clone());
-            let mut group = collect_group(index)?;
-            if group.is_empty() {
-                return Ok(StripeChanges::default());
-            }
-            let resolve = |view: View<'_>| resolve_group(view, std::mem::take(&mut group));
-            if let Some(changes) = reader.view_records(stripe, resolve)? {
-                return Ok(changes?);
-            }
-            let keys = sort_keys(group.iter().filter_map(|item| select_key(item).ok()));
-            let mut ranges: Vec<_> = group
-                .iter()
-                .filter_map(|item| select_key(item).err())
-                .collect();
-            ranges.dedup();
-            let table = reader.copy_paged_records(stripe, &keys, &ranges, reads)?;
-            Ok(resolve_group(View::from_table(&table), group)?.mark_paged())
-        })?;
+        let stripes = self.run_attempts(
+            ReadPurpose::Block,
+            indexes,
+            item_count,
+            |&mut index, reads| {
+                let (stripe, mut reader) = (&self.stripes[index], reader.clone());
+                let mut group = collect_group(index)?;
+                if group.is_empty() {
+                    return Ok(StripeChanges::default());
+                }
+                let resolve = |view: View<'_>| resolve_group(view, std::mem::take(&mut group));
+                if let Some(changes) = reader.view_records(stripe, resolve)? {
+                    return Ok(changes?);
+                }
+                let keys = sort_keys(group.iter().filter_map(|item| select_key(item).ok()));
+                let mut ranges: Vec<_> = group
+                    .iter()
+                    .filter_map(|item| select_key(item).err())
+                    .collect();
+                ranges.dedup();
+                let table = reader.copy_paged_records(stripe, &keys, &ranges, reads)?;
+                Ok(resolve_group(View::from_table(&table), group)?.mark_paged())
+            },
+        )?;
         Ok(WriteSet::new(self.layout, base.id, stripes))
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     Layout, ReadCounts, SegmentReader, StoreError, WriteSet,
     early::derive_provisional_version,
     paged::Stall,
+    paging::ReadPurpose,
     path::PathCache,
     stripe::{Stripe, StripeTable},
     version::{Edge, Version},
@@ -32,6 +33,9 @@ pub struct Store {
     pub(crate) reader: Option<Arc<dyn SegmentReader>>,
     pub(crate) memory_limit: AtomicU64,
     pub(crate) read_counts: Mutex<ReadCounts>,
+    pub(crate) block_read_count: AtomicU64,
+    /// 0 if no block is pinned.
+    pub(crate) pinned_height: AtomicU64,
     /// Keeps a merge from paging a stripe out during a replay. Locked before any stripe.
     pub(crate) replay_lock: Mutex<()>,
 }
@@ -64,6 +68,8 @@ impl Store {
             reader,
             memory_limit: u64::MAX.into(),
             read_counts: Mutex::default(),
+            block_read_count: AtomicU64::default(),
+            pinned_height: AtomicU64::default(),
             replay_lock: Mutex::default(),
         };
         store.hash_lineage(&version)?;
@@ -198,16 +204,21 @@ impl Store {
         stripes.sort_unstable_by_key(|&(_, change_count)| Reverse(change_count));
         let change_count = stripes.iter().map(|(_, change_count)| change_count).sum();
         // Stripes do not wait for each other between versions.
-        self.run_attempts(stripes, change_count, |(stripe, _), reads| {
-            for ancestor in ancestors.iter().rev() {
-                match stripe.hash_version(ancestor, reads) {
-                    // The root of an ancestor that was removed is not needed.
-                    Err(Stall::Failed(StoreError::UnknownVersion(_))) => (),
-                    result => result?,
+        self.run_attempts(
+            ReadPurpose::Block,
+            stripes,
+            change_count,
+            |(stripe, _), reads| {
+                for ancestor in ancestors.iter().rev() {
+                    match stripe.hash_version(ancestor, reads) {
+                        // The root of an ancestor that was removed is not needed.
+                        Err(Stall::Failed(StoreError::UnknownVersion(_))) => (),
+                        result => result?,
+                    }
                 }
-            }
-            stripe.hash_version(version, reads)
-        })?;
+                stripe.hash_version(version, reads)
+            },
+        )?;
         for ancestor in ancestors.iter().filter(|ancestor| !ancestor.is_removed()) {
             ancestor.fold_root();
         }
@@ -273,9 +284,12 @@ impl Store {
         change_count: usize,
         version: &Arc<Version>,
     ) -> Result<(), StoreError> {
-        self.run_attempts(stripes, change_count, |stripe, reads| {
-            stripe.reset_cursor(version, reads)
-        })?;
+        self.run_attempts(
+            ReadPurpose::Block,
+            stripes,
+            change_count,
+            |stripe, reads| stripe.reset_cursor(version, reads),
+        )?;
         Ok(())
     }
 }

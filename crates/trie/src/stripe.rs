@@ -191,19 +191,24 @@ impl Stripe {
     }
 
     /// Caches those of a peer's `buckets` that match the paged table, and returns their number.
-    pub(crate) fn import_buckets(&self, buckets: &[SharedBucket<'_>]) -> u64 {
+    pub(crate) fn import_buckets(
+        &self,
+        buckets: &[SharedBucket<'_>],
+        height: u64,
+        pinned_height: Option<u64>,
+    ) -> u64 {
         let mut contents = self.contents.write();
         let table = contents.table.as_paged_mut();
-        let bucket_count = table.import_buckets(buckets);
+        let bucket_count = table.import_buckets(buckets, height, pinned_height);
         *self.usage.lock() = table.measure_memory();
         bucket_count
     }
 
-    /// Evicts buckets of the paged table until its cache takes at most `limit_bytes`.
-    pub(crate) fn trim_cache(&self, limit_bytes: usize) {
+    /// See [`PagedTable::trim_cache`].
+    pub(crate) fn trim_cache(&self, limit_bytes: usize, pinned_height: Option<u64>) {
         let mut contents = self.contents.write();
         let table = contents.table.as_paged_mut();
-        table.trim_cache(limit_bytes);
+        table.trim_cache(limit_bytes, pinned_height);
         *self.usage.lock() = table.measure_memory();
     }
 

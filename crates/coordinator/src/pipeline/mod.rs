@@ -2,6 +2,7 @@
 
 mod attempt;
 mod attempts;
+mod bottlenecks;
 mod capacity;
 mod chain;
 mod monitor;
@@ -159,6 +160,10 @@ impl Pipeline {
     /// Returns the shards that the next heartbeat round must ask for their status.
     pub(crate) fn take_polled_shards(&mut self) -> BTreeSet<u16> {
         self.recovery.take_polled_shards()
+    }
+
+    pub(crate) fn record_disk_progress(&mut self, now: Timestamp) {
+        self.recovery.bottlenecks_mut().record_disk_progress(now);
     }
 
     /// Returns for how long the oldest planning job has run.
@@ -376,7 +381,7 @@ impl Pipeline {
                 self.executed_bytes += session.byte_count() as u64;
                 let pending_count = self.sessions.iter_final().count();
                 self.window
-                    .record_execution(pending_count, context.is_overloaded());
+                    .record_execution(now, pending_count, context.is_overloaded());
                 let round_trip = context.get_load().round_latency;
                 self.placer.record_block(attempt, round_trip, &self.options);
                 let latencies = attempt.measure_latencies(now);
@@ -421,6 +426,9 @@ impl Pipeline {
             {
                 if findings.is_lowest_advancing {
                     self.progress_at = context.now;
+                }
+                if findings.has_long_queue {
+                    self.window.record_long_queue(context.now);
                 }
                 self.report_content_errors(findings.content_errors);
                 self.is_revision_outdated = true;

@@ -161,6 +161,11 @@ impl Watch {
         Some(&self.stragglers.as_ref()?.0)
     }
 
+    /// Records a poll that found only work in a queue that advances.
+    pub(super) fn record_progress(&mut self, now: Timestamp) {
+        (self.stragglers, self.progressed_at) = (None, now);
+    }
+
     /// Returns the revision of the poll that awaits its answers.
     pub(super) fn get_poll_revision(&self) -> Option<u64> {
         Some(self.poll?.0)

@@ -61,13 +61,13 @@ pub(super) fn collect_evidence(
         .collect()
 }
 
-/// Returns the age of the oldest bulk message in transit between this node and a shard of
-/// `attempt`, or that such a shard reported in poll `revision`.
+/// Lists for each shard of `attempt` the age of the oldest bulk message in transit between it and
+/// this node, or that it reported in poll `revision`.
 pub(super) fn measure_transfers(
     attempt: &Attempt,
     revision: u64,
     context: &PipelineContext<'_>,
-) -> Option<Duration> {
+) -> Vec<Option<Duration>> {
     let measure_shard = |shard| {
         let status = (context.health.get_status(shard)).filter(|it| it.revision >= revision);
         let age = (context.outbox.backlogs()).measure_transfer(context.now, NodeId::Shard(shard));
@@ -76,8 +76,8 @@ pub(super) fn measure_transfers(
     attempt
         .list_shards()
         .into_iter()
-        .filter_map(measure_shard)
-        .max()
+        .map(measure_shard)
+        .collect()
 }
 
 /// Returns whether a partition that has not logged `session` has a usable replica without it. The

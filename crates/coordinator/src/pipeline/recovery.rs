@@ -9,6 +9,7 @@ use super::{
     PipelineContext,
     attempt::Attempt,
     attempts::Attempts,
+    bottlenecks::Bottlenecks,
     monitor::{Action, AttemptContext, BackupCause, Blame, Monitor, Stragglers, Watch},
     placement::Placer,
     poll::{collect_evidence, is_output_missing, measure_transfers},
@@ -23,12 +24,15 @@ use crate::{CoordinatorOptions, timing::TIMING};
 pub(super) struct Findings {
     /// Whether the slices that the lowest final block waits for are being computed.
     pub(super) is_lowest_advancing: bool,
+    /// Whether most shards have had a transfer in a queue for longer than any link needs.
+    pub(super) has_long_queue: bool,
     /// The sessions whose preloaded batches only the client can move.
     pub(super) content_errors: Vec<(SessionId, ApiError)>,
 }
 
 pub(super) struct Recovery {
     monitor: Monitor,
+    bottlenecks: Bottlenecks,
     watches: BTreeMap<SessionId, (AttemptId, Watch)>,
     /// The attempts that cannot finish, each with the earliest time of its retry.
     failures: BTreeMap<SessionId, (AttemptId, Timestamp)>,
@@ -44,10 +48,15 @@ impl Recovery {
                 options.backup_burst_bytes,
                 seed,
             ),
+            bottlenecks: Bottlenecks::default(),
             watches: BTreeMap::new(),
             failures: BTreeMap::new(),
             polled_shards: BTreeSet::new(),
         }
+    }
+
+    pub(super) fn bottlenecks_mut(&mut self) -> &mut Bottlenecks {
+        &mut self.bottlenecks
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
@@ -147,7 +156,7 @@ impl Recovery {
             };
             if let Some((poll, delaying)) = poll.zip(delaying) {
                 let backup_count = self.monitor.backup_count();
-                match self.handle_poll(session, delaying, poll, repair) {
+                match self.handle_poll((session, delaying), poll, repair, &mut findings) {
                     Ok(is_advancing) => findings.is_lowest_advancing |= is_advancing && index == 0,
                     Err(error) => findings.content_errors.push((delaying.id(), error)),
                 }
@@ -173,8 +182,12 @@ impl Recovery {
             }
             if has_lost_shard
                 && !session.is_executed()
-                && let Some(hosts) =
-                    repair.replace_lost_hosts(&mut self.monitor, session, &late_shards)
+                && let Some(hosts) = repair.replace_lost_hosts(
+                    &mut self.monitor,
+                    &self.bottlenecks,
+                    session,
+                    &late_shards,
+                )
                 && let Some(attempt) = attempts.get(&id)
             {
                 // A slow host may still finish before the attempt is overdue.
@@ -311,10 +324,10 @@ impl Recovery {
     /// whether they are being computed, or the error if only the client can move a batch.
     fn handle_poll(
         &mut self,
-        watched: &Session,
-        session: &Session,
+        (watched, session): (&Session, &Session),
         revision: u64,
         repair: &mut Repair<'_, '_>,
+        findings: &mut Findings,
     ) -> Result<bool, ApiError> {
         let (Some(attempt), Some((_, watch))) = (
             repair.attempts.get(&session.id()),
@@ -326,8 +339,22 @@ impl Recovery {
         if watched.is_executed() && !is_output_missing(&watched.id(), context) {
             return Ok(false);
         }
+        let transfer_ages = measure_transfers(attempt, revision, context);
+        let transfer_age = transfer_ages.iter().copied().max().flatten();
+        let min_age = self.monitor.get_min_duration();
+        let queue_delay = (self.bottlenecks).record_transfers(now, transfer_ages, min_age);
+        findings.has_long_queue |= queue_delay >= Some(TIMING.response_timeout);
         let mut stragglers = collect_evidence(attempt, revision, context);
-        let slices = find_stragglers(&stragglers);
+        let mut slices = find_stragglers(&stragglers);
+        let is_queued = |slice: &u16| {
+            self.bottlenecks
+                .explains_delay(now, &stragglers[slice].newest)
+        };
+        if slices.iter().all(is_queued) && self.bottlenecks.is_advancing(now) {
+            watch.record_progress(now);
+            return Ok(true);
+        }
+        slices.retain(|slice| !is_queued(slice));
         stragglers.retain(|slice, _| slices.contains(slice));
         if stragglers.is_empty() && !attempt.is_planned() && repair.attempts.is_planning() {
             // The planner is working, and a retry would only repeat its job.
@@ -354,7 +381,7 @@ impl Recovery {
                 .zip(&shards)
                 .all(|(&slice, &shard)| is_verified(slice, shard)),
             load_level: context.get_load().level,
-            transfer_age: measure_transfers(attempt, revision, context),
+            transfer_age,
         };
         let (is_first_try, was_queued) = (
             self.monitor.is_first_try(),

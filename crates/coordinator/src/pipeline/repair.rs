@@ -10,6 +10,7 @@ use super::{
     PipelineContext,
     attempt::Attempt,
     attempts::Attempts,
+    bottlenecks::Bottlenecks,
     monitor::{BackupCause, Monitor},
     placement::Placer,
     poll::collect_evidence,
@@ -79,9 +80,11 @@ impl Repair<'_, '_> {
     pub(super) fn replace_lost_hosts(
         &mut self,
         monitor: &mut Monitor,
+        bottlenecks: &Bottlenecks,
         session: &Session,
         late_shards: &[u16],
     ) -> Option<Vec<u16>> {
+        let is_congested = bottlenecks.is_congested(self.context.now);
         let live = *self.attempts.get(&session.id())?.live();
         for slice in (0..live.slice_count).chain([SERIAL_SLICE]) {
             let (health, selection) = (&*self.context.health, &self.selection);
@@ -103,20 +106,24 @@ impl Repair<'_, '_> {
                         || (is_retiring
                             && health.detector().get_state(*shard) == PeerState::Healthy))
             };
+            let is_transferring = |&shard: &u16| {
+                health.can_execute(shard, live.build)
+                    && (health.get_status(shard)).is_some_and(|it| it.transfer_age.is_some())
+            };
             if hosts.is_empty()
+                || (is_congested && hosts.iter().any(is_transferring))
                 || hosts
                     .iter()
                     .any(|it| is_usable(it) && !late_shards.contains(it))
             {
                 continue;
             }
-            let cause = match hosts.iter().any(is_alive) {
+            let is_lost = !hosts.iter().any(is_alive);
+            let cause = match !is_lost || hosts.iter().any(is_transferring) {
                 false => BackupCause::NoWorkingHost,
                 true => BackupCause::SlowHost,
             };
-            if !self.start_backup(monitor, session, slice, late_shards, cause)
-                && cause == BackupCause::NoWorkingHost
-            {
+            if !self.start_backup(monitor, session, slice, late_shards, cause) && is_lost {
                 return Some(hosts);
             }
         }

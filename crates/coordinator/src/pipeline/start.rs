@@ -11,6 +11,8 @@ use crate::{CoordinatorOptions, timing::TIMING};
 
 /// The number of final blocks that may execute at once after an idle period.
 const MIN_WINDOW_BLOCKS: usize = 4;
+/// A long queue shrinks the window to this many blocks: one uses the bottleneck while the other does not.
+const MIN_QUEUED_WINDOW_BLOCKS: usize = 2;
 /// Bound on the slices of the final blocks in flight, and separately of the recent proposals. Each
 /// sends a few messages on a link, whose queue drops those of the lowest block first once it holds 4,096.
 const MAX_WINDOW_SLICES: usize = 1024;
@@ -22,21 +24,39 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 /// would flood a cluster that is short of cores before its lag could show that.
 pub(super) struct Window {
     block_count: usize,
+    /// When a long queue last halved `block_count`.
+    halved_at: Option<Timestamp>,
 }
 
 impl Default for Window {
     fn default() -> Self {
         Self {
             block_count: MIN_WINDOW_BLOCKS,
+            halved_at: None,
         }
     }
 }
 
 impl Window {
     /// Records that a block executed while `pending_count` final blocks were uncommitted.
-    pub(super) fn record_execution(&mut self, pending_count: usize, is_overloaded: bool) {
-        let block_count = self.block_count + 3 * usize::from(!is_overloaded);
-        self.block_count = block_count.min(4 * pending_count).max(MIN_WINDOW_BLOCKS);
+    pub(super) fn record_execution(
+        &mut self,
+        now: Timestamp,
+        pending_count: usize,
+        is_overloaded: bool,
+    ) {
+        let has_queue = (self.halved_at).is_some_and(|time| now < time + TIMING.max_backoff);
+        let block_count = self.block_count + 3 * usize::from(!is_overloaded && !has_queue);
+        self.block_count = block_count.min((4 * pending_count).max(MIN_WINDOW_BLOCKS));
+    }
+
+    /// Records that the blocks in flight wait for each other in a queue, so that fewer would keep the
+    /// bottleneck as busy.
+    pub(super) fn record_long_queue(&mut self, now: Timestamp) {
+        if (self.halved_at).is_none_or(|time| now >= time + TIMING.response_timeout) {
+            self.block_count = (self.block_count / 2).max(MIN_QUEUED_WINDOW_BLOCKS);
+            self.halved_at = Some(now);
+        }
     }
 }
 
@@ -171,7 +191,9 @@ mod tests {
     fn window_grows_with_a_backlog_unless_overloaded_and_shrinks_without_one() {
         let mut window = Window::default();
         let mut execute_blocks = |block_count, pending_count, is_overloaded| {
-            (0..block_count).for_each(|_| window.record_execution(pending_count, is_overloaded));
+            (0..block_count).for_each(|_| {
+                window.record_execution(Timestamp::ZERO, pending_count, is_overloaded)
+            });
             window.block_count
         };
         assert_eq!(execute_blocks(32, 100, false), 100);

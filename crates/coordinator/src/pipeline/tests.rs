@@ -121,7 +121,10 @@ fn window_is_bounded_in_slices() {
         for name in 0..40 {
             tip = fixture.insert_manifest(tip, name, run_count);
             (fixture.pipeline.finalize_version(Timestamp::ZERO, tip)).unwrap();
-            fixture.pipeline.window.record_execution(40, false);
+            fixture
+                .pipeline
+                .window
+                .record_execution(Timestamp::ZERO, 40, false);
         }
         fixture.advance_pipeline(Timestamp::ZERO);
         assert_eq!(fixture.pipeline.attempts.iter().count(), expected_count);
@@ -356,7 +359,10 @@ fn final_preloaded_blocks_stay_within_the_pipeline_bytes() {
         let version = id.unwrap().derive_version();
         (fixture.pipeline.finalize_version(Timestamp::ZERO, version)).unwrap();
         versions.push(version);
-        fixture.pipeline.window.record_execution(40, false);
+        fixture
+            .pipeline
+            .window
+            .record_execution(Timestamp::ZERO, 40, false);
     }
     fixture.advance_pipeline(Timestamp::ZERO);
     let started_count = fixture.pipeline.attempts.iter().count();

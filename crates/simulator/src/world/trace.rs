@@ -137,6 +137,7 @@ fn describe_message(message: &Message) -> String {
         Message::OpenBuckets { height, buckets } => {
             format!("{} bytes of buckets of height {height}", buckets.len())
         }
+        Message::DiskProgress => "disk progress".into(),
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(

@@ -1,6 +1,7 @@
 //! Performs the components' actions: jobs, messages, and notices to other components.
 
-use kiroa_protocol::{JobClass, Message, Outbox, Timestamp};
+use bytes::Bytes;
+use kiroa_protocol::{JobClass, Message, Outbox, Timestamp, get_epoch_owner};
 
 use super::{Completion, Event, Replica};
 use crate::{
@@ -37,6 +38,35 @@ fn run_metered_job(
 }
 
 impl Replica {
+    /// Sends the peers the `buckets` that a job has read from disk for the block at `height`.
+    pub(super) fn share_buckets(
+        &mut self,
+        height: u64,
+        buckets: &Bytes,
+        outbox: &mut Outbox<Self>,
+    ) {
+        self.disk_meter.record_buckets(buckets.len());
+        let record = self.slot.get_durable_record();
+        self.sharing.send_buckets(record, height, buckets, outbox)
+    }
+
+    pub(super) fn report_disk_progress(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
+        if let Some(chain) = self.slot.get_readable_chain()
+            && (self.disk_progress).poll_report(now, chain.store().count_block_reads())
+            && outbox.get_protocol_version() >= 7
+        {
+            let leader = get_epoch_owner(self.epochs.promise());
+            for node in self
+                .intake
+                .list_waiting_shards()
+                .into_iter()
+                .chain([leader])
+            {
+                outbox.send_message(node, Message::DiskProgress);
+            }
+        }
+    }
+
     pub(super) fn perform_state_actions(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
         let load_count = self.slot.load_count();
         let actions = self.slot.get_loaded_mut().map(LoadedState::take_actions);
@@ -52,9 +82,7 @@ impl Replica {
                     self.coordinators.record_progress(self.epochs.promise())
                 }
                 StateAction::ShareBuckets(height, buckets) => {
-                    self.disk_meter.record_buckets(buckets.len());
-                    let record = self.slot.get_durable_record();
-                    self.sharing.send_buckets(record, height, &buckets, outbox)
+                    self.share_buckets(height, &buckets, outbox)
                 }
                 StateAction::CountInvalidOutput => self.counters.invalid_output_count += 1,
                 StateAction::RequestRepair(request, target) => {
@@ -73,6 +101,11 @@ impl Replica {
                 IntakeAction::Read(ReadAction::Run(job)) => {
                     run_metered_job(outbox, &mut self.disk_meter, job.select_class(), || {
                         Event::Read(job.run())
+                    })
+                }
+                IntakeAction::Read(ReadAction::RunOnDisk(job)) => {
+                    run_metered_job(outbox, &mut self.disk_meter, job.get_class(), || {
+                        Event::DiskRead(job.run())
                     })
                 }
                 IntakeAction::Read(ReadAction::Reply(shard, reply)) => {

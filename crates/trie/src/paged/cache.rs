@@ -1,6 +1,9 @@
 //! The open buckets of one stripe, evicted by the clock algorithm.
+//!
+//! The buckets of one block can be pinned. Its reads, its staging and its hashing visit them in turn,
+//! so a cache that is smaller than the block would otherwise miss in each of these passes.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -37,6 +40,8 @@ struct Slot {
     stub_count: u32,
     is_used: bool,
     is_referenced: AtomicBool,
+    /// The height of the block for which the bucket was last opened, or 0.
+    height: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +51,8 @@ pub(super) struct Cache {
     hand: usize,
     /// The size of the slots' allocations.
     allocated_bytes: usize,
+    /// The pinned height and the cache's size when an eviction last left only pinned buckets.
+    last_pinned: Option<(u64, usize)>,
 }
 
 /// Returns about what an allocator with size classes takes for `bytes`.
@@ -116,6 +123,15 @@ impl Cache {
         index
     }
 
+    /// Records that the block at `height` needs `slot`, unless the pinned block does.
+    pub(super) fn mark_slot(&self, slot: u32, height: u64, pinned_height: Option<u64>) {
+        if let Some(slot) = self.slots.get(slot as usize)
+            && Some(slot.height.load(Relaxed)) != pinned_height
+        {
+            slot.height.store(height, Relaxed);
+        }
+    }
+
     pub(super) fn get_prefix(&self, slot: u32) -> u64 {
         self.slots[slot as usize].prefix
     }
@@ -130,17 +146,36 @@ impl Cache {
     }
 
     /// Frees slots until the cache takes at most `limit_bytes`, and returns a prefix in each of
-    /// their buckets. The caller must unlink those.
-    pub(super) fn evict_buckets(&mut self, limit_bytes: usize) -> Vec<u64> {
+    /// their buckets. The caller must unlink those. The buckets of `pinned_height` stay.
+    pub(super) fn evict_buckets(
+        &mut self,
+        limit_bytes: usize,
+        pinned_height: Option<u64>,
+    ) -> Vec<u64> {
         let mut prefixes = Vec::new();
+        // A sweep over pinned buckets after each addition would take quadratic time.
+        if self.last_pinned.is_some_and(|(height, byte_count)| {
+            Some(height) == pinned_height && self.count_bytes() < byte_count + byte_count / 8
+        }) {
+            return prefixes;
+        }
+        // Two sweeps free every slot that is not pinned.
+        let mut steps = 0..2 * self.slots.len();
         while self.count_bytes() > limit_bytes {
             if self.free_slots.len() == self.slots.len() {
                 *self = Self::default();
                 break;
             }
+            if steps.next().is_none() {
+                self.last_pinned = pinned_height.map(|height| (height, self.count_bytes()));
+                break;
+            }
             self.hand = (self.hand + 1) % self.slots.len();
             let slot = &mut self.slots[self.hand];
-            if slot.is_used && !std::mem::take(slot.is_referenced.get_mut()) {
+            if slot.is_used
+                && !std::mem::take(slot.is_referenced.get_mut())
+                && Some(*slot.height.get_mut()) != pinned_height
+            {
                 prefixes.push(slot.prefix);
                 self.free_slot(self.hand as u32);
             }

@@ -371,9 +371,23 @@ impl PagedTable {
         }
     }
 
-    /// Evicts buckets until the cache takes at most `limit_bytes`.
-    pub(crate) fn trim_cache(&mut self, limit_bytes: usize) {
-        for prefixes in self.cache.evict_buckets(limit_bytes).chunks(BURST_SIZE) {
+    /// Records that the block at `height` needs the buckets of `keys`.
+    pub(crate) fn mark_buckets(
+        &self,
+        keys: &OpenKeys<'_>,
+        height: u64,
+        pinned_height: Option<u64>,
+    ) {
+        for &(location, _) in &keys.groups {
+            (self.cache).mark_slot(self.get_bucket(location).slot, height, pinned_height);
+        }
+    }
+
+    /// Evicts buckets until the cache takes at most `limit_bytes`, or has only those of
+    /// `pinned_height`.
+    pub(crate) fn trim_cache(&mut self, limit_bytes: usize, pinned_height: Option<u64>) {
+        let prefixes = self.cache.evict_buckets(limit_bytes, pinned_height);
+        for prefixes in prefixes.chunks(BURST_SIZE) {
             for location in self.locate_buckets(prefixes, |&prefix| prefix) {
                 self.get_bucket_mut(location).slot = NO_SLOT;
             }

@@ -94,10 +94,11 @@ impl BucketReads {
         }
     }
 
-    /// Reads the pending requests of all `lists` together.
+    /// Reads the pending requests of all `lists` together, and calls `count_read` after each.
     pub(crate) fn complete_requests(
         lists: &mut [&mut Self],
         reader: &dyn SegmentReader,
+        count_read: impl Fn(),
     ) -> ReadCounts {
         let (mut reads, mut targets) = (Vec::new(), Vec::new());
         for list in lists {
@@ -118,9 +119,12 @@ impl BucketReads {
                 targets.push((bytes, &mut request.error));
             }
         }
-        reader.read_many(&reads, &mut |index, result| match result {
-            Ok(bytes) => targets[index].0.copy_from_slice(bytes),
-            Err(error) => *targets[index].1 = Some(error.to_string()),
+        reader.read_many(&reads, &mut |index, result| {
+            count_read();
+            match result {
+                Ok(bytes) => targets[index].0.copy_from_slice(bytes),
+                Err(error) => *targets[index].1 = Some(error.to_string()),
+            }
         });
         ReadCounts {
             bucket_count: reads.len() as u64,
@@ -140,7 +144,7 @@ pub(crate) fn complete_attempt<R>(
         match attempt(&mut reads) {
             Ok(result) => return Ok(result),
             Err(Stall::Failed(error)) => return Err(error),
-            Err(Stall::Pending) => BucketReads::complete_requests(&mut [&mut reads], reader),
+            Err(Stall::Pending) => BucketReads::complete_requests(&mut [&mut reads], reader, || {}),
         };
     }
 }

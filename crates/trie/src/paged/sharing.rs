@@ -177,8 +177,13 @@ impl PagedTable {
     }
 
     /// Adds to the cache each of `buckets`, which begin in the table's range, that has the range and
-    /// the hash of one of the table's. Returns their number.
-    pub(crate) fn import_buckets(&mut self, buckets: &[SharedBucket<'_>]) -> u64 {
+    /// the hash of one of the table's. Returns their number. The block at `height` needs them.
+    pub(crate) fn import_buckets(
+        &mut self,
+        buckets: &[SharedBucket<'_>],
+        height: u64,
+        pinned_height: Option<u64>,
+    ) -> u64 {
         let (mut stubs, mut packed_records, mut imported_count) = (Vec::new(), Vec::new(), 0);
         for burst in buckets.chunks(BURST_SIZE) {
             let locations = self.locate_buckets(burst, |bucket| bucket.range.first);
@@ -205,6 +210,7 @@ impl PagedTable {
                     packed_records: &packed_records,
                 };
                 self.cache_bucket(location, bucket);
+                (self.cache).mark_slot(self.get_bucket(location).slot, height, pinned_height);
                 imported_count += 1;
             }
         }

@@ -91,12 +91,31 @@ impl Chain {
 fn a_cold_key_costs_one_read_from_its_opening_to_its_root() {
     let mut chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
     let keys = chain.keys[..50].to_vec();
-    chain.store.open_keys(&keys).unwrap();
+    chain.store.open_keys(&keys, 1).unwrap();
     let read_count = chain.count_reads();
     assert!((45..=50).contains(&read_count), "{read_count} reads");
     chain.store.read(GENESIS, &keys).unwrap();
     chain.commit_block(&create_credits(&keys));
     assert_eq!(chain.count_reads(), read_count);
+}
+
+#[test]
+fn pinned_block_that_exceeds_the_cache_reads_each_bucket_once() {
+    let mut chain = Chain::new(KEY_COUNT, MEMORY_LIMIT);
+    let (keys, later_keys) = chain.keys.split_at(KEY_COUNT / 2);
+    let block = create_credits(keys);
+    chain.store.pin_buckets(Some(1));
+    chain.store.open_keys(keys, 1).unwrap();
+    chain.store.open_keys(later_keys, 2).unwrap();
+    assert!(sum_usage(chain.store.get_memory_usage()) > MEMORY_LIMIT);
+    let read_count = chain.count_reads();
+    assert_eq!(chain.store.count_block_reads(), read_count);
+    chain.store.read(GENESIS, keys).unwrap();
+    chain.commit_block(&block);
+    assert_eq!(chain.count_reads(), read_count);
+    chain.store.pin_buckets(None);
+    chain.store.read(chain.version, &chain.keys[..1]).unwrap();
+    assert!(chain.store.get_memory_usage().cache_bytes < MEMORY_LIMIT);
 }
 
 #[test]
@@ -108,12 +127,12 @@ fn imported_buckets_replace_the_reads_and_join_those_that_are_partly_open() {
     let select_keys = |first: usize| Vec::from_iter(keys[first..300].iter().step_by(7).copied());
     let mut shared_keys = select_keys(0);
     shared_keys.extend(draw_keys(&mut chain.rng, 30, 0.0));
-    reader.store.open_keys(&select_keys(2)[..10]).unwrap();
-    chain.store.open_keys(&select_keys(4)).unwrap();
+    reader.store.open_keys(&select_keys(2)[..10], 1).unwrap();
+    chain.store.open_keys(&select_keys(4), 1).unwrap();
     let read_count = chain.count_reads();
-    let buckets = reader.store.open_keys(&shared_keys).unwrap();
-    assert_eq!(reader.store.open_keys(&shared_keys).unwrap().len(), 0);
-    chain.store.import_buckets(&buckets);
+    let buckets = reader.store.open_keys(&shared_keys, 1).unwrap();
+    assert_eq!(reader.store.open_keys(&shared_keys, 1).unwrap().len(), 0);
+    chain.store.import_buckets(&buckets, 1);
     shared_keys.extend(select_keys(4));
     check_records(&chain.store, GENESIS, &chain.records, &shared_keys);
     chain.commit_block(&create_credits(&shared_keys));
@@ -125,18 +144,18 @@ fn imported_buckets_replace_the_reads_and_join_those_that_are_partly_open() {
 fn p2_outdated_or_altered_buckets_change_no_value() {
     let [reader, mut chain] = [(); 2].map(|()| Chain::new(KEY_COUNT, MEMORY_LIMIT));
     let keys = chain.keys[..4].to_vec();
-    let buckets = reader.store.open_keys(&keys[..3]).unwrap();
+    let buckets = reader.store.open_keys(&keys[..3], 1).unwrap();
     for bit_index in 0..8 * buckets.len() {
         let mut altered = buckets.to_vec();
         altered[bit_index / 8] ^= 1 << (bit_index % 8);
-        chain.store.import_buckets(&altered[..]);
-        chain.store.import_buckets(&buckets[..bit_index / 8]);
+        chain.store.import_buckets(&altered[..], 1);
+        chain.store.import_buckets(&buckets[..bit_index / 8], 1);
     }
     chain.check_state(&chain.store);
-    let outdated = reader.store.open_keys(&keys[3..]).unwrap();
+    let outdated = reader.store.open_keys(&keys[3..], 1).unwrap();
     chain.commit_block(&create_credits(&keys));
     let imported_count = chain.store.get_read_counts().imported_count;
-    chain.store.import_buckets(&outdated);
+    chain.store.import_buckets(&outdated, 1);
     assert_eq!(chain.store.get_read_counts().imported_count, imported_count);
     chain.check_state(&chain.store);
 }
@@ -150,7 +169,7 @@ fn the_keys_of_one_stripe_can_use_the_whole_cache() {
         .iter()
         .filter(|key| stripe.contains(key.get_prefix()));
     let keys: Vec<_> = keys.copied().take(400).collect();
-    chain.store.open_keys(&keys).unwrap();
+    chain.store.open_keys(&keys, 1).unwrap();
     let read_count = chain.count_reads();
     chain.store.read(GENESIS, &keys).unwrap();
     assert_eq!(chain.count_reads(), read_count);
@@ -181,7 +200,10 @@ fn a_growing_state_moves_to_its_files_and_stays_within_its_limit() {
         chain.commit_block(&create_credits(keys));
         chain.files.run_selected_merges(&chain.store, chain.version);
         // The cache follows the limit at the next call.
-        chain.store.open_keys(&chain.keys[index..][..50]).unwrap();
+        chain
+            .store
+            .open_keys(&chain.keys[index..][..50], 1)
+            .unwrap();
         assert!(
             sum_usage(chain.store.get_memory_usage()) <= MEMORY_LIMIT,
             "{index}: {:?}",
