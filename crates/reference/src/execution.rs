@@ -1,7 +1,10 @@
 //! Sequential execution of one block.
 
 use foldhash::{HashMap, HashMapExt};
-use kiroa_types::{AccessSets, Block, Cells, Key, Runtime, TransactionState, Value};
+use kiroa_types::{
+    AccessSets, Block, BlockError, Cells, Key, Runtime, TransactionState, Value,
+    limits::MAX_BLOCK_ACCESSES,
+};
 use rayon::prelude::*;
 
 /// The number of transactions in one parallel verification task.
@@ -19,8 +22,19 @@ pub struct HeightError {
     pub block_height: u64,
 }
 
+/// The reason that no cluster executes a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefusedBlock {
+    /// The block is out of order.
+    #[error(transparent)]
+    Height(#[from] HeightError),
+    /// The block declares more than [`MAX_BLOCK_ACCESSES`].
+    #[error(transparent)]
+    Invalid(#[from] BlockError),
+}
+
 /// Checks that `block` is the next one after `state_height`.
-pub(crate) fn check_height(state_height: u64, block: &Block) -> Result<(), HeightError> {
+fn check_height(state_height: u64, block: &Block) -> Result<(), HeightError> {
     let block_height = block.context().height;
     (state_height.checked_add(1) == Some(block_height))
         .then_some(())
@@ -63,6 +77,27 @@ impl<'a> DeclaredBlock<'a> {
             sets,
             keys,
             key_indexes,
+        }
+    }
+
+    /// As [`Self::new`], for the block after `state_height`. Fails for a block that a cluster refuses.
+    pub(crate) fn declare_next(
+        runtime: &'a dyn Runtime,
+        block: &'a Block,
+        state_height: u64,
+    ) -> Result<Self, RefusedBlock> {
+        check_height(state_height, block)?;
+        let declared = Self::new(runtime, block);
+        let (actual, limit) = (declared.sets.accesses.len(), MAX_BLOCK_ACCESSES);
+        let unit = "accesses";
+        match actual <= limit {
+            true => Ok(declared),
+            false => Err(BlockError::TooLarge {
+                unit,
+                actual,
+                limit,
+            }
+            .into()),
         }
     }
 

@@ -7,8 +7,8 @@ use kiroa_types::{
 };
 
 use crate::{
-    HeightError,
-    execution::{DeclaredBlock, check_height, sort_updates},
+    RefusedBlock,
+    execution::{DeclaredBlock, sort_updates},
     tree::Tree,
 };
 
@@ -41,9 +41,9 @@ impl Reference {
     }
 
     /// Executes the next block. An error changes nothing.
-    pub fn execute_block(&mut self, block: &Block) -> Result<BlockResult, HeightError> {
-        check_height(self.header.version.height, block)?;
-        let (statuses, changes) = DeclaredBlock::new(&*self.runtime, block)
+    pub fn execute_block(&mut self, block: &Block) -> Result<BlockResult, RefusedBlock> {
+        let height = self.header.version.height;
+        let (statuses, changes) = DeclaredBlock::declare_next(&*self.runtime, block, height)?
             .verify_and_execute(|keys| self.tree.get_values(keys));
         self.tree.apply_updates(
             &sort_updates(changes.iter().map(|(key, value)| (key, value))),

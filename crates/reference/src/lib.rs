@@ -14,7 +14,7 @@ mod root;
 mod streaming;
 mod tree;
 
-pub use execution::{DeclaredBlock, HeightError};
+pub use execution::{DeclaredBlock, HeightError, RefusedBlock};
 pub use in_memory::{BlockResult, Reference};
 pub use root::{hash_children, hash_subtree};
 pub use streaming::{

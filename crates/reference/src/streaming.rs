@@ -10,9 +10,9 @@ use kiroa_types::{
 use parking_lot::Mutex;
 
 use crate::{
-    HeightError,
+    HeightError, RefusedBlock,
     bins::{Bins, choose_bin_depth, find_bin, merge_updates},
-    execution::{DeclaredBlock, check_height, sort_updates},
+    execution::{DeclaredBlock, sort_updates},
     root::{
         Record, append_record, fold_subtrees, hash_children, hash_records, hash_subtree, is_leaf,
         iter_records, split_records, summarize_records,
@@ -226,6 +226,18 @@ pub enum StreamingError {
         /// The key without a loaded value.
         key: Key,
     },
+    /// The block declares more accesses than a cluster accepts.
+    #[error(transparent)]
+    Invalid(kiroa_types::BlockError),
+}
+
+impl From<RefusedBlock> for StreamingError {
+    fn from(refusal: RefusedBlock) -> Self {
+        match refusal {
+            RefusedBlock::Height(error) => Self::Height(error),
+            RefusedBlock::Invalid(error) => Self::Invalid(error),
+        }
+    }
 }
 
 /// An executor that holds only the accessed keys. Its roots come from [`compute_state_roots`].
@@ -238,9 +250,8 @@ pub struct StreamingReference {
 impl StreamingReference {
     /// Executes the next block and returns its statuses. An error changes nothing.
     pub fn execute_block(&mut self, block: &Block) -> Result<Vec<u8>, StreamingError> {
-        check_height(self.height, block)?;
         let height = block.context().height;
-        let declared_block = DeclaredBlock::new(&*self.runtime, block);
+        let declared_block = DeclaredBlock::declare_next(&*self.runtime, block, self.height)?;
         let unloaded_key = Mutex::new(None);
         let get_value = |key: &Key| {
             self.values.get(key).copied().unwrap_or_else(|| {

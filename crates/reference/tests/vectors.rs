@@ -129,7 +129,8 @@ fn height_gap_and_unscanned_block_are_refused() {
         Err(HeightError {
             state_height: 0,
             block_height: 2
-        })
+        }
+        .into())
     );
     let error = AccessedKeys::new(Arc::new(Ledger))
         .load_values(&genesis)

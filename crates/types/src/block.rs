@@ -31,7 +31,7 @@ pub struct BlockContext {
 }
 
 /// The reason that a whole block is refused.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockError {
     /// The data ends inside the named field.
     #[error("block is truncated inside {0}")]
