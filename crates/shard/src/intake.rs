@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiroa_planner::Fingerprinter;
+use kiroa_planner::{Fingerprinter, KEY_DIGEST_PROTOCOL_VERSION};
 use kiroa_protocol::{
     Assignment, BlockRun, JobClass, LiveAttempt, LiveAttempts, Metrics, Outbox, SERIAL_SLICE,
     SliceFailure,
@@ -143,6 +143,7 @@ impl Intake {
             block: assignment.context,
             read_height: live.read_version.height,
             is_chained: assignment.chain.is_some(),
+            has_key_digests: scope.outbox.get_protocol_version() >= KEY_DIGEST_PROTOCOL_VERSION,
             fingerprinter: Fingerprinter::new(&seed),
             partitioning: topology.partitioning,
             placements: assignment.placements.clone(),

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kiroa_planner::{KeyDigest, attach_key_digest};
 use kiroa_protocol::{
     Assignment, Backup, Body, Envelope, LiveAttempt, Outbox, SlicePlacement, Tag, Timestamp,
     api::{ApiError, RunRequest, check_block_bytes},
@@ -21,6 +22,8 @@ pub(super) struct Attempt {
     started_at: Timestamp,
     /// By slice.
     summaries: BTreeMap<u16, Bytes>,
+    /// By slice, that of the host whose summary is in `summaries`.
+    key_digests: BTreeMap<u16, Option<KeyDigest>>,
     /// The size of each summarized slice's run.
     run_bytes: BTreeMap<u16, u32>,
     /// By slice, once planned. Backups need them again.
@@ -46,6 +49,7 @@ impl Attempt {
             assignment,
             started_at: now,
             summaries: BTreeMap::new(),
+            key_digests: BTreeMap::new(),
             run_bytes: BTreeMap::new(),
             programs: Vec::new(),
             run_holders: BTreeSet::new(),
@@ -128,8 +132,9 @@ impl Attempt {
         &mut self,
         slice: u16,
         shard: u16,
-        summary: &Bytes,
+        (key_digest, summary): (Option<KeyDigest>, &Bytes),
     ) -> Option<&Bytes> {
+        self.key_digests.entry(slice).or_insert(key_digest);
         self.run_holders.insert((slice, shard));
         self.run_requests.remove(&(slice, shard));
         let first = &*self.summaries.entry(slice).or_insert(summary.clone());
@@ -217,10 +222,12 @@ impl Attempt {
         }
     }
 
-    /// Stores the plan and sends it to every host.
+    /// Stores the plan and sends it to every host. Each program has the key digest of its summary,
+    /// because a backup gets it before its own summary is compared.
     pub(super) fn send_programs(&mut self, programs: Vec<Bytes>, outbox: &mut Outbox<Coordinator>) {
         assert!(!self.is_planned(), "a plan never changes");
-        self.programs = programs;
+        let programs = self.key_digests.values().zip(programs);
+        self.programs = Vec::from_iter(programs.map(|(&digest, it)| attach_key_digest(digest, it)));
         for slice in 0..self.live.slice_count {
             for shard in self.assignment.iter_hosts(slice) {
                 self.send_program(slice, shard, outbox);

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kiroa_planner::{ChainPlanner, PlanError, is_valid_summary, plan_block};
+use kiroa_planner::{ChainPlanner, PlanError, is_valid_summary, plan_block, split_key_digest};
 use kiroa_protocol::{
     Admitted, Assignment, Body, ChainAssignment, Envelope, Fence, JobClass, LiveAttempt,
     LiveAttempts, Message, Metrics, Outbox, SERIAL_SLICE, SliceFailure, Stage, Tag, Timestamp,
@@ -358,7 +358,8 @@ impl Attempts {
                     return Some(Event::Refused(session, error));
                 }
                 let was_complete = attempt.iter_unsummarized_slices().next().is_none();
-                if let Some(first) = attempt.record_summary(slice, shard, &summary) {
+                let (key_digest, summary) = split_key_digest(&summary);
+                if let Some(first) = attempt.record_summary(slice, shard, (key_digest, &summary)) {
                     // A retry could run on the faulty host alone and commit its result (P1). A
                     // malformed copy is no result, and must not stop commits (P5).
                     let height = session.height;

@@ -36,18 +36,21 @@ pub(super) struct ComponentSlice {
 }
 
 impl ComponentSlice {
-    /// Links `program`, and puts the relocated transactions in `progress`.
+    /// Links `program`, and puts the relocated transactions in `progress`. They have a key digest
+    /// if the program had one, so that all hosts of the slice send the same bytes.
     pub(super) fn new(
         context: &SliceContext,
         slice: u8,
         (declared, layout): (&Arc<DeclaredTransactions>, &ReadLayout),
-        program: &[u8],
+        (program, has_key_digest): (&[u8], bool),
         progress: &mut Progress,
     ) -> Result<Self, ExecutionError> {
         let linked = LinkedProgram::new(context, slice, declared, layout, program)?;
         let first_transaction = context.placements[usize::from(slice)].first_transaction;
         progress.messages = (linked.relocations.iter())
-            .map(|relocation| relocation.encode_message(declared, first_transaction))
+            .map(|relocation| {
+                relocation.encode_message(declared, first_transaction, has_key_digest)
+            })
             .collect();
         Ok(Self {
             slice,
@@ -103,8 +106,7 @@ impl ComponentSlice {
         payloads: &Payloads,
     ) -> Result<(), ExecutionError> {
         let id = get_relocation_id(source);
-        (self.linked.link_relocation(context, source, &payloads[&id]))
-            .ok_or(ExecutionError::MalformedMessage(id))
+        self.linked.link_relocation(context, id, &payloads[&id])
     }
 
     /// Loads the base values and verdicts of this slice into its tasks and into the preludes.

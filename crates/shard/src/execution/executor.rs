@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kiroa_planner::{
-    ChainProgram, ProgramError, SliceClasses, TaskId, encode_oversized_summary, encode_summary,
+    ChainProgram, KeyDigest, ProgramError, SliceClasses, TaskId, attach_key_digest,
+    encode_oversized_summary, encode_summary, split_key_digest,
 };
 use kiroa_protocol::{Contribution, OutputPart, SliceProgress};
 use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
@@ -14,6 +15,7 @@ use super::{
     chain_slice::ChainSlice,
     component_slice::{ComponentSlice, ComponentStep, Payloads},
     declaration::Declaration,
+    key_digests::digest_slice,
     output::build_contributions,
     prefetched::PrefetchedValues,
     records::Records,
@@ -73,6 +75,9 @@ pub enum ExecutionError {
     /// The program is malformed.
     #[error(transparent)]
     MalformedProgram(#[from] ProgramError),
+    /// A program or a relocation comes from a host that declares other keys.
+    #[error("another host declares other keys for the transactions of slice {0}")]
+    OtherKeys(u8),
     /// The program contradicts itself.
     #[error("the program exports from an absent task, or awaits a relocation without round 0")]
     InconsistentProgram,
@@ -138,6 +143,8 @@ pub struct SliceExecutor {
     slice: u8,
     transactions: Arc<[Bytes]>,
     declared: Option<(Arc<DeclaredTransactions>, ReadLayout)>,
+    /// That of the summary.
+    key_digest: Option<KeyDigest>,
     program: Option<Bytes>,
     values: Option<Vec<ValueList>>,
     verdicts: Option<Vec<bool>>,
@@ -159,6 +166,7 @@ impl SliceExecutor {
             slice,
             transactions,
             declared: None,
+            key_digest: None,
             program: None,
             values: None,
             verdicts: None,
@@ -317,10 +325,12 @@ impl SliceExecutor {
             .is_chained
             .then(|| layout.classify_keys(&context.fingerprinter));
         progress.reads = reads;
-        progress.summary = Some(match &classes {
+        let summary = match &classes {
             Some(classes) => classes.encode_summary(),
             None => encode_summary(&declared.sets, &declared.fingerprints),
-        });
+        };
+        self.key_digest = (context.has_key_digests).then(|| digest_slice(&declared, &layout));
+        progress.summary = Some(attach_key_digest(self.key_digest, summary));
         self.declared = Some((Arc::new(declared), layout));
         Phase::Declared(classes)
     }
@@ -332,13 +342,20 @@ impl SliceExecutor {
     ) -> Result<Phase, ExecutionError> {
         let (declared, layout) = self.declared.as_ref().expect(STEP_INVARIANT);
         let (context, program) = (&self.context, self.program.as_ref().expect(STEP_INVARIANT));
+        // The plan may come from another host's summary, and refers to keys by position (P2).
+        let (digest, program) = split_key_digest(program);
+        let get_own_digest = || (self.key_digest).unwrap_or_else(|| digest_slice(declared, layout));
+        if digest.is_some_and(|digest| digest != get_own_digest()) {
+            return Err(ExecutionError::OtherKeys(self.slice));
+        }
         if let Some(classes) = classes {
-            let program = ChainProgram::parse(program, &classes)?;
+            let program = ChainProgram::parse(&program, &classes)?;
             return ChainSlice::new(context, declared, layout, program).map(Phase::ChainLinked);
         }
         if context.read_height.checked_add(1) != Some(context.block.height) {
             return Err(ExecutionError::StaleValue);
         }
+        let program = (&program[..], digest.is_some());
         ComponentSlice::new(context, self.slice, (declared, layout), program, progress)
             .map(Phase::Components)
     }

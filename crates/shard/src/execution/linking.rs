@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use kiroa_planner::{Program, RELOCATION_ROUND, TaskId};
+use kiroa_planner::{Program, RELOCATION_ROUND, TaskId, attach_key_digest, split_key_digest};
 use kiroa_types::AccessMode;
 use zerocopy::little_endian::U32;
 
 use super::{
     DependencyMessage, ExecutionError, SliceContext,
+    key_digests::digest_transactions,
     key_table::KeyTable,
     payload::{append_value, decode_relocation, encode_relocation, take_value},
     slice::{DeclaredTransactions, ReadLayout},
@@ -55,7 +56,10 @@ impl Relocation {
         &self,
         declared: &DeclaredTransactions,
         first_transaction: u32,
+        has_key_digest: bool,
     ) -> DependencyMessage {
+        let offsets = self.offsets.iter().map(|&offset| offset as usize);
+        let digest = has_key_digest.then(|| digest_transactions(declared, offsets));
         let (indexes, transactions): (Vec<_>, Vec<_>) = (self.offsets.iter())
             .map(|&offset| {
                 let index = U32::new(first_transaction + offset);
@@ -65,7 +69,7 @@ impl Relocation {
         DependencyMessage {
             destination: self.destination.into(),
             round: RELOCATION_ROUND,
-            payload: encode_relocation(&indexes, &transactions),
+            payload: attach_key_digest(digest, encode_relocation(&indexes, &transactions)),
         }
     }
 
@@ -161,19 +165,26 @@ impl LinkedProgram {
         Ok(linked)
     }
 
-    /// Adds the transactions that `source` relocated here to the last round.
+    /// Adds the transactions that the task `id` relocated here to the last round.
     pub(super) fn link_relocation(
         &mut self,
         context: &SliceContext,
-        source: u8,
+        id: TaskId,
         payload: &Bytes,
-    ) -> Option<()> {
+    ) -> Result<(), ExecutionError> {
+        let (source, malformed) = (id.slice, ExecutionError::MalformedMessage(id));
+        let (digest, payload) = split_key_digest(payload);
         let placement = context.placements[usize::from(source)];
         let first = placement.first_transaction;
         let (indexes, transactions) =
-            decode_relocation(payload, first..first + placement.transaction_count)?;
+            decode_relocation(&payload, first..first + placement.transaction_count)
+                .ok_or(malformed)?;
         let declared = Arc::new(DeclaredTransactions::new(context, transactions.into()));
-        let task = self.tasks.get_mut(&self.last_round)?;
+        // The prelude lists values in the order of the sender's declarations (P2).
+        if digest.is_some_and(|digest| digest != digest_transactions(&declared, 0..indexes.len())) {
+            return Err(ExecutionError::OtherKeys(source));
+        }
+        let task = self.tasks.get_mut(&self.last_round).ok_or(malformed)?;
         if self.unlinked_slices.len() == self.relocating_slices.len() {
             // Sizing the table for relocations like this one avoids rehashing it as it grows.
             let estimate = declared.fingerprints.len() * self.relocating_slices.len() * 2 / 3;
@@ -181,7 +192,7 @@ impl LinkedProgram {
         }
         task.link_segment(source, declared, (0..).zip(indexes).collect(), None);
         self.unlinked_slices.retain(|&slice| slice != source);
-        Some(())
+        Ok(())
     }
 
     /// Returns `payload` without its prelude, if it has one. The prelude is loaded if `round`,

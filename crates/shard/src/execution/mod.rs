@@ -7,6 +7,7 @@ mod component_slice;
 mod datum;
 mod declaration;
 mod executor;
+mod key_digests;
 mod key_table;
 mod linking;
 mod output;

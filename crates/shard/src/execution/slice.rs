@@ -21,6 +21,8 @@ pub struct SliceContext {
     pub read_height: u64,
     /// Whether the block has a serial executor, which selects the kind of summary and program.
     pub is_chained: bool,
+    /// Whether a summary has a [`KeyDigest`](kiroa_planner::KeyDigest).
+    pub has_key_digests: bool,
     /// Maps keys to classes.
     pub fingerprinter: Fingerprinter,
     /// Divides reads and outputs.

@@ -3,10 +3,10 @@
 use std::{fs::File, path::Path, sync::Arc};
 
 use kiroa_ledger::{Genesis, Ledger};
-use kiroa_planner::{FINGERPRINT_BITS, Plan, RELOCATION_ROUND, plan_block};
+use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS, Plan, RELOCATION_ROUND, plan_block};
 use kiroa_reference::Reference;
-use kiroa_shard::ExecutorInput;
-use kiroa_types::{Block, BlockReader, Runtime};
+use kiroa_shard::{ExecutionError, ExecutorInput};
+use kiroa_types::{AccessSets, Block, BlockContext, BlockReader, Runtime, TransactionState};
 use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -198,4 +198,101 @@ fn components_leave_an_overloaded_slice() {
     transactions.extend((0..4000).map(|index| vec![UPDATE, (index % 8) as u8]));
     let plan = Scenario::with_slices(4, 1).check_transactions(&transactions);
     assert_eq!(plan.relocated_count, 1500);
+}
+
+/// [`Toy`], but each transaction declares its keys in reverse order. Every count stays the same.
+struct ReversedToy;
+
+impl Runtime for ReversedToy {
+    fn name(&self) -> &str {
+        Toy.name()
+    }
+
+    fn declare_accesses(
+        &self,
+        block: &BlockContext,
+        transactions: &[&[u8]],
+        sets: &mut AccessSets,
+    ) {
+        Toy.declare_accesses(block, transactions, sets);
+        for index in 0..transactions.len() {
+            let range = sets.get_range(index);
+            sets.accesses[range].reverse();
+        }
+    }
+
+    fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {
+        Toy.verify_transactions(transactions)
+    }
+
+    fn execute_transaction(
+        &self,
+        block: &BlockContext,
+        transaction: &[u8],
+        is_verified: bool,
+        state: &mut TransactionState<'_>,
+    ) -> u8 {
+        Toy.execute_transaction(block, transaction, is_verified, state)
+    }
+
+    fn get_compact_form(&self) -> Option<&dyn kiroa_types::CompactRuntime> {
+        Some(&Toy)
+    }
+}
+
+/// Returns three slices of conflicting transactions on `runtime`, after their summaries.
+fn summarize_conflicts(runtime: Arc<dyn Runtime>, is_chained: bool) -> Pipeline {
+    let block = toy::build_block(1, &vec![vec![UPDATE, 0, UPDATE, 2]; 6]);
+    let mut pipeline = Pipeline::new(runtime, &block, 3, FINGERPRINT_BITS, is_chained);
+    for slice in 0..3 {
+        pipeline.run_slice(slice, &toy::create_reference()).unwrap();
+    }
+    pipeline
+}
+
+/// Delivers every input of `pipeline`, up to the first error.
+fn deliver_inputs(pipeline: &mut Pipeline) -> Result<(), ExecutionError> {
+    while let Some((slice, input)) = pipeline.inputs.pop() {
+        pipeline.executors[slice].push_input(input);
+        pipeline.run_slice(slice, &toy::create_reference())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn p2_backup_that_declares_other_keys_refuses_the_program() {
+    for is_chained in [false, true] {
+        let mut pipeline = summarize_conflicts(Arc::new(Toy), is_chained);
+        let plan = match is_chained {
+            true => {
+                let mut planner = ChainPlanner::new();
+                planner.push_block(1, 0, &pipeline.summaries).unwrap();
+                planner.plan_blocks(1).remove(0)
+            }
+            false => plan_block(&pipeline.summaries, 1).unwrap(),
+        };
+        pipeline.push_programs(&plan.programs);
+        pipeline.executors = summarize_conflicts(Arc::new(ReversedToy), is_chained).executors;
+        assert_eq!(
+            deliver_inputs(&mut pipeline),
+            Err(ExecutionError::OtherKeys(2))
+        );
+    }
+}
+
+#[test]
+fn p2_slice_that_declares_other_keys_refuses_a_relocation() {
+    let mut pipeline = summarize_conflicts(Arc::new(Toy), false);
+    let mut other = summarize_conflicts(Arc::new(ReversedToy), false);
+    std::mem::swap(&mut pipeline.executors[1], &mut other.executors[1]);
+    pipeline.summaries[1] = other.summaries[1].clone();
+    pipeline.key_digests[1] = other.key_digests[1];
+    let plan = plan_block(&pipeline.summaries, 1).unwrap();
+    assert!(plan.relocated_count > 0);
+    pipeline.push_programs(&plan.programs);
+    let result = deliver_inputs(&mut pipeline);
+    assert!(
+        matches!(result, Err(ExecutionError::OtherKeys(_))),
+        "{result:?}"
+    );
 }

@@ -91,9 +91,17 @@ fn block_above_the_slice_or_transaction_limit_is_refused() {
 
 #[test]
 fn mutated_programs_and_payloads_reach_every_check_without_a_panic() {
+    mutate_programs_and_payloads(false);
+    mutate_programs_and_payloads(true);
+}
+
+fn mutate_programs_and_payloads(has_key_digests: bool) {
     let reference = toy::create_reference();
     let mut error_counts = [0; 4];
     visit_pipelines(|random, mut pipeline| {
+        if !has_key_digests {
+            pipeline.key_digests.fill(None);
+        }
         let plan = plan_block(&pipeline.summaries, random.random_range(1..4)).unwrap();
         pipeline.push_programs(&plan.programs);
         while !pipeline.inputs.is_empty() {
@@ -111,6 +119,7 @@ fn mutated_programs_and_payloads_reach_every_check_without_a_panic() {
                 Err(ExecutionError::InconsistentProgram) => error_counts[1] += 1,
                 Err(ExecutionError::MalformedMessage(_)) => error_counts[2] += 1,
                 Err(ExecutionError::InvalidTransfer(_)) => error_counts[3] += 1,
+                Err(ExecutionError::OtherKeys(_)) if has_key_digests => {}
                 Err(error) => panic!("no mutation of these inputs causes {error:?}"),
             }
             assert!(!pipeline.executors[slice].is_runnable());

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiroa_planner::{ChainPlanner, plan_block};
+use kiroa_planner::{ChainPlanner, plan_block, split_key_digest};
 use kiroa_protocol::{
     Assignment, Backup, BlockRun, Body, ChainAssignment, Contribution, Effect, Endpoint, Envelope,
     Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message, OutputPart, ReadRefusal,
@@ -314,7 +314,7 @@ impl Cluster {
         };
         match (body.clone(), packet.to) {
             (Body::Summary { slice, summary, .. }, COORDINATOR) => {
-                self.handle_summary(slice, summary)
+                self.handle_summary(slice, split_key_digest(&summary).1)
             }
             (Body::Verified { .. }, COORDINATOR) => {}
             (Body::Failed { slice, failure }, COORDINATOR) => self.failures.push((slice, failure)),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use kiroa_planner::{Fingerprinter, TaskId};
+use kiroa_planner::{Fingerprinter, KeyDigest, TaskId, attach_key_digest, split_key_digest};
 use kiroa_protocol::{Contribution, SlicePlacement};
 use kiroa_reference::Reference;
 use kiroa_shard::{
@@ -45,6 +45,7 @@ pub(crate) fn read_values(reference: &Reference, keys: &KeyList) -> ValueList {
 pub(crate) struct Pipeline {
     pub(crate) executors: Vec<SliceExecutor>,
     pub(crate) summaries: Vec<Bytes>,
+    pub(crate) key_digests: Vec<Option<KeyDigest>>,
     /// The request of each slice to the serial executor.
     pub(crate) requests: Vec<Bytes>,
     /// Each input with its slice.
@@ -68,6 +69,7 @@ impl Pipeline {
             block: *block.context(),
             read_height: block.context().height - 1,
             is_chained,
+            has_key_digests: true,
             fingerprinter: Fingerprinter::new(&Hash::ZERO).truncate_bits(fingerprint_bits),
             partitioning: Partitioning::new(4).unwrap(),
             placements: cut_slices(block.transaction_count(), slice_count),
@@ -87,6 +89,7 @@ impl Pipeline {
         Self {
             executors,
             summaries: vec![Bytes::new(); slice_count],
+            key_digests: vec![None; slice_count],
             requests: vec![Bytes::new(); slice_count],
             inputs,
             contributions: Vec::new(),
@@ -101,7 +104,7 @@ impl Pipeline {
         reference: &Reference,
     ) {
         if let Some(summary) = progress.summary {
-            self.summaries[slice] = summary;
+            (self.key_digests[slice], self.summaries[slice]) = split_key_digest(&summary);
             let values = progress
                 .reads
                 .iter()
@@ -127,7 +130,8 @@ impl Pipeline {
 
     /// Adds `programs` to the undelivered inputs.
     pub(crate) fn push_programs(&mut self, programs: &[Bytes]) {
-        let inputs = programs.iter().cloned().map(ExecutorInput::Program);
+        let inputs = (self.key_digests.iter().zip(programs))
+            .map(|(&digest, it)| ExecutorInput::Program(attach_key_digest(digest, it.clone())));
         self.inputs.extend(inputs.enumerate());
     }
 }
