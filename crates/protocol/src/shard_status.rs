@@ -11,7 +11,7 @@ use crate::{Message, Timestamp};
 /// What a node's executable can execute.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
-    /// Identifies the executable.
+    /// Identifies the executable and `rules`.
     pub id: BuildId,
     /// The runtime's name.
     pub runtime: String,
@@ -24,10 +24,11 @@ pub struct Build {
 impl Build {
     /// Describes the executable `id`, which contains `runtime`.
     pub fn new(id: BuildId, runtime: &dyn Runtime) -> Self {
+        let rules = runtime.get_rules();
         Self {
-            id,
+            id: id.bind_rules(&rules),
             runtime: runtime.name().to_owned(),
-            rules: runtime.get_rules(),
+            rules,
             has_compact_records: runtime.get_compact_form().is_some(),
         }
     }

@@ -250,7 +250,13 @@ impl Health {
             || (self.shards.get(&id)).is_some_and(|shard| shard.lacks_member(newest))
     }
 
-    /// Selects among the reachable shards that have the rules of `height`. Each of these steps
+    /// Returns whether `build` has this coordinator's rules for every block up to `height`. The
+    /// state, and so the result of a block, depends on all of them (P1).
+    fn has_chain_rules(&self, build: &Build, height: u64) -> bool {
+        (build.rules.check_against(&self.build.rules, height)).is_ok()
+    }
+
+    /// Selects among the reachable shards that have the rules up to `height`. Each of these steps
     /// leaves at least one: paths to the coordinator and the state service, no suspicion or else no
     /// late probes, the most common build (one block's output comes from one build), and paths to
     /// each other.
@@ -268,7 +274,7 @@ impl Health {
         let mut candidates: Vec<_> = (self.shards.iter())
             .filter(|&(&id, shard)| self.is_reachable(id) && !shard.is_removed)
             .filter_map(|(&id, shard)| Some((id, shard.build.as_ref()?, shard)))
-            .filter(|(_, build, _)| build.rules.get_version(height) == rules_version)
+            .filter(|(_, build, _)| self.has_chain_rules(build, height))
             .collect();
         let preferences: [Preference<'_>; 3] = [
             &|_, shard| !shard.is_cut_off && !shard.lacks_coordinator(),
@@ -331,17 +337,17 @@ impl Health {
     pub(crate) fn find_problem(&self, height: u64) -> Option<ApiError> {
         let rules_version = self.build.rules.get_version(height);
         let reachable = self.iter_members().filter(|&id| self.is_reachable(id));
-        let mut versions = reachable
-            .filter_map(|id| Some(self.shards[&id].build.as_ref()?.rules.get_version(height)))
+        let mut builds = reachable
+            .filter_map(|id| self.shards[&id].build.as_ref())
             .peekable();
-        if versions.peek().is_none() {
+        if builds.peek().is_none() {
             return Some(ApiError::NoUsableShard);
         }
         let error = ApiError::RulesUnavailable {
             height,
             rules_version,
         };
-        (!versions.any(|version| version == rules_version)).then_some(error)
+        (!builds.any(|build| self.has_chain_rules(build, height))).then_some(error)
     }
 }
 

@@ -48,6 +48,23 @@ fn p1_block_runs_on_one_build_that_has_its_rules() {
 }
 
 #[test]
+fn p1_shard_with_other_rules_for_an_earlier_height_gets_no_work() {
+    let rules: Rules = "1,2@3".parse().unwrap();
+    let build = Build {
+        rules: rules.clone(),
+        ..Build::default()
+    };
+    let mut health = create_health(build, 3);
+    (0..2).for_each(|id| report_build(&mut health, id, 1, "2".parse().unwrap()));
+    report_build(&mut health, 2, 2, rules);
+    assert_eq!(health.select_shards(10).shards, [2]);
+    (health.detector).record_reachability(Timestamp::ZERO, 2, false);
+    assert_eq!(health.select_shards(10).shards, []);
+    let problem = health.find_problem(10);
+    assert!(matches!(problem, Some(ApiError::RulesUnavailable { .. })));
+}
+
+#[test]
 fn p5_evidence_ends_with_its_epoch() {
     let mut health = create_health(Build::default(), 2);
     let replicas = create_replicas(Default::default());
