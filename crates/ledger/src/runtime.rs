@@ -274,6 +274,10 @@ impl Runtime for Ledger {
         Vec::from_iter(schedule).into()
     }
 
+    fn get_unrecorded_rules_version(&self) -> Option<u32> {
+        Some(1)
+    }
+
     fn get_status_name(&self, status: u8) -> Option<&str> {
         Status::from_byte(status).map(Status::as_str)
     }

@@ -50,6 +50,8 @@ pub struct Options {
     pub records_per_bucket: usize,
     /// Bound on the records, indexes and caches of the store, and on the buffers of a load.
     pub memory_bytes: u64,
+    /// See [`kiroa_types::Runtime::get_unrecorded_rules_version`].
+    pub unrecorded_rules_version: Option<u32>,
 }
 
 impl Default for Options {
@@ -71,6 +73,7 @@ impl Default for Options {
             max_segment_bytes: 8 << 20,
             records_per_bucket: kiroa_trie::DEFAULT_RECORDS_PER_BUCKET,
             memory_bytes: u64::MAX,
+            unrecorded_rules_version: None,
         }
     }
 }

@@ -97,11 +97,12 @@ impl Context {
     }
 
     /// Fails unless this program has the `stored` rules up to `last_height`. Data of a release that
-    /// stored none is taken to have this program's.
+    /// stored none has `unrecorded_rules_version`, or else is taken to have this program's.
     pub(crate) fn check_rules(&self, stored: Option<&Rules>, last_height: u64) -> Result<()> {
-        let result = self
-            .rules
-            .check_against(stored.unwrap_or(&self.rules), last_height);
+        let version = self.options.unrecorded_rules_version;
+        let unrecorded = version.map(|version| Rules::default().with_version(0, version));
+        let chain = stored.or(unrecorded.as_ref()).unwrap_or(&self.rules);
+        let result = self.rules.check_against(chain, last_height);
         result.map_err(|mismatch| StorageError::Rules {
             path: self.directory.get_path(),
             mismatch: mismatch.into(),

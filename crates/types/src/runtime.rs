@@ -19,6 +19,13 @@ pub trait Runtime: Send + Sync + 'static {
         Rules::default()
     }
 
+    /// Returns the version that executed every block of a data directory or snapshot from a release
+    /// that stored no rules, if only one version existed then. Otherwise such data is taken to have
+    /// the rules of the first program that opens it.
+    fn get_unrecorded_rules_version(&self) -> Option<u32> {
+        None
+    }
+
     /// Returns the name of a failure `status` from 1 to 254, such as `insufficient_funds`. Clients
     /// show the number of a status without a name.
     fn get_status_name(&self, _status: u8) -> Option<&str> {

@@ -83,6 +83,30 @@ fn released_directory_takes_the_rules_of_its_first_start() {
 }
 
 #[test]
+fn released_directory_has_the_only_version_that_its_runtime_had() {
+    let options = Options {
+        unrecorded_rules_version: Some(1),
+        ..Options::for_tests()
+    };
+    for version in 1..=3 {
+        let disk = MemoryDisk::new();
+        disk.replace_files(read_fixture(version));
+        let open_directory = |rules: &str| {
+            let config = ReplicaConfig::new(CHAIN.identity, 3, rules.parse().unwrap());
+            open(share_disk(&disk), &config, &options, None).map(drop)
+        };
+        for rules in ["2", "1,2@2", "1,2@3"] {
+            let result = open_directory(rules);
+            assert!(
+                matches!(result, Err(StorageError::Rules { .. })),
+                "{result:?}"
+            );
+        }
+        open_directory("1,2@4").unwrap();
+    }
+}
+
+#[test]
 fn rules_are_served_only_up_to_the_last_logged_block() {
     let replica = open_replica(&create_marked_disk(), "1,2@2,3@4");
     replica.commit_through(2).unwrap();
