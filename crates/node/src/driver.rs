@@ -32,7 +32,7 @@ use tokio::{
 
 use crate::{
     api::Sequencer, first_commit::FirstCommit, pools::Pools, process_metrics::ProcessMetrics,
-    slow_blocks::SlowBlockLog, telemetry::Telemetry,
+    rules::OutdatedRules, slow_blocks::SlowBlockLog, telemetry::Telemetry,
 };
 
 /// A deadline that moves later by less than this leaves the timer alone: an early expiry is
@@ -205,6 +205,13 @@ impl<M: Machine> Driver<M> {
             core.endpoint.set_peers(&peers);
             core.endpoint.handle_membership(now, members);
         });
+    }
+
+    /// Makes the node stop before the height of `outdated`. Returns false if it has passed that.
+    pub(crate) fn set_outdated_rules(self: &Arc<Self>, outdated: Option<OutdatedRules>) -> bool {
+        let (limit, mut is_set) = (outdated.map(|it| (it.height, it.into())), false);
+        self.process_input(|core, _| is_set = core.endpoint.set_height_limit(limit));
+        is_set
     }
 
     /// Tells the endpoint the revocations of `config`, which the transport must already enforce.

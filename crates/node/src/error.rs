@@ -6,7 +6,7 @@ use kiroa_config::ConfigError;
 use kiroa_state_service::ReplicaError;
 use kiroa_storage::StorageError;
 
-use crate::{UnsupportedProtocol, reload::Departure};
+use crate::{UnsupportedProtocol, reload::Departure, rules::OutdatedRules};
 
 /// The exit status of a node whose error a restart cannot fix (`EX_CONFIG`).
 pub const STARTUP_EXIT_CODE: u8 = 78;
@@ -107,6 +107,9 @@ impl NodeError {
         if let Some(Departure::Removed | Departure::MovedToOtherHost(_) | Departure::Protocol(_)) =
             cause.downcast_ref()
         {
+            return STARTUP_EXIT_CODE;
+        }
+        if (cause.downcast_ref()).is_some_and(|rules: &OutdatedRules| !rules.needs_restart) {
             return STARTUP_EXIT_CODE;
         }
         match cause.downcast_ref() {

@@ -22,6 +22,7 @@ mod priority;
 mod process_metrics;
 mod readiness;
 mod reload;
+mod rules;
 mod settings;
 mod signals;
 mod slow_blocks;

@@ -36,7 +36,8 @@ use crate::{
     priority::Priority,
     process_metrics::ProcessMetrics,
     readiness::{compute_probe_address, report_to_systemd, serve_probes},
-    reload::Reloader,
+    reload::{Departure, Reloader},
+    rules::OutdatedRules,
     settings::Settings,
     signals::{StoppingMachine, stop_on_signal},
     slow_blocks::SlowBlockLog,
@@ -101,13 +102,20 @@ pub fn run_node(
     node.api_runtime.handle.spawn(report_to_systemd(readiness));
     let error = node.wait_for_failure();
     if let NodeError::Stopped(cause) = &error
-        && let Some(crate::reload::Departure::NewHistory(_)) = cause.downcast_ref()
+        && needs_restart(&**cause)
     {
-        // No connection, cache or queued message of the old history may survive.
+        tracing::warn!(%cause, "restarting the process");
         let cause = crate::supervisor::restart_process();
         tracing::error!(%cause, "cannot restart the process");
     }
     Err(error)
+}
+
+/// Returns whether a new process continues from `cause`. No connection, cache or queued message of
+/// an old history or of other rules may survive.
+fn needs_restart(cause: &(dyn std::error::Error + 'static)) -> bool {
+    matches!(cause.downcast_ref(), Some(Departure::NewHistory(_)))
+        || (cause.downcast_ref()).is_some_and(|rules: &OutdatedRules| rules.needs_restart)
 }
 
 /// Raises this process's soft limit on file descriptors to its hard limit.
@@ -175,6 +183,7 @@ impl Drop for Executor {
 struct Launch<'a> {
     cluster: &'a Cluster,
     node: NodeId,
+    rules: kiroa_types::Rules,
     settings: Settings,
     options: NodeOptions,
     incarnation: u64,
@@ -207,6 +216,7 @@ impl Node {
         }
         crate::build::check_protocol_version(config.protocol_version)?;
         let mut settings = Settings::parse(&config.tuning)?;
+        settings.replica.storage.unrecorded_rules_version = runtime.get_unrecorded_rules_version();
         let credentials = cluster.load_credentials(Identity::Node(node))?;
         let mut restored_cluster = cluster.clone();
         restored_cluster.restore_generations(node)?;
@@ -311,6 +321,7 @@ impl Node {
         let launch = Launch {
             cluster,
             node,
+            rules: runtime.get_rules(),
             settings,
             options,
             incarnation,
@@ -400,7 +411,7 @@ impl Node {
         );
         let driver = Driver::start(endpoint, &launch.cluster.config, self.resources.clone())
             .map_err(NodeError::Resource)?;
-        let reloader = Reloader::start(launch.cluster, launch.node, &driver);
+        let reloader = Reloader::start(launch.cluster, (launch.node, launch.rules), &driver);
         self.reloader_guard = Some(reloader.map_err(NodeError::Resource)?);
         let options = ApiOptions {
             history_id: launch.cluster.config.history_id,

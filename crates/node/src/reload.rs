@@ -12,9 +12,12 @@ use kiroa_config::{
     NodeAddress, RELOAD_INTERVAL,
 };
 use kiroa_protocol::{DRAIN_TIME, Machine};
-use kiroa_types::{HistoryId, NodeId};
+use kiroa_types::{HistoryId, NodeId, Rules};
 
-use crate::{UnsupportedProtocol, build::check_protocol_version, check_tuning, driver::Driver};
+use crate::{
+    UnsupportedProtocol, build::check_protocol_version, check_tuning, driver::Driver,
+    rules::StartRules,
+};
 
 /// The reason that a changed `cluster.toml` stops a node.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +40,7 @@ pub(crate) struct Reloader<M: Machine> {
     driver: Weak<Driver<M>>,
     watcher: DirectoryWatcher,
     config: ClusterConfig,
+    start_rules: StartRules,
     /// The removed nodes that are still connected, with the end of their drain time.
     draining_nodes: BTreeMap<NodeId, (NodeAddress, Instant)>,
     last_error: Option<String>,
@@ -49,10 +53,11 @@ fn check_directory(cluster: &Cluster, credentials: &Credentials) -> Result<(), C
 }
 
 impl<M: Machine> Reloader<M> {
-    /// Starts a thread that reloads the directory of `cluster` until the result is dropped.
+    /// Starts a thread that reloads the directory of `cluster` until the result is dropped. The
+    /// node runs with `rules`.
     pub(crate) fn start(
         cluster: &Cluster,
-        node: NodeId,
+        (node, rules): (NodeId, Rules),
         driver: &Arc<Driver<M>>,
     ) -> std::io::Result<mpsc::Sender<()>> {
         let mut reloader = Self {
@@ -60,10 +65,15 @@ impl<M: Machine> Reloader<M> {
             driver: Arc::downgrade(driver),
             watcher: DirectoryWatcher::new(cluster.clone(), Identity::Node(node)),
             config: cluster.config.clone(),
+            start_rules: StartRules {
+                running: rules,
+                configured: cluster.config.rules.clone(),
+            },
             draining_nodes: BTreeMap::new(),
             last_error: None,
         };
         let result = check_directory(cluster, &driver.resources.transport.get_credentials());
+        let result = reloader.apply_rules(driver, &cluster.config).and(result);
         let is_complete = result.is_ok() && cluster.open_successor().is_ok();
         driver.resources.process.set_reload_failure(!is_complete);
         driver
@@ -114,6 +124,21 @@ impl<M: Machine> Reloader<M> {
         Ok(())
     }
 
+    /// Keeps the node from passing a height for which `config` has other rules (P1). Fails if that
+    /// height is committed, because the node could not start with `config`.
+    fn apply_rules(
+        &self,
+        driver: &Arc<Driver<M>>,
+        config: &ClusterConfig,
+    ) -> Result<(), ConfigError> {
+        let outdated = self.start_rules.find_difference(&config.rules);
+        let is_applied = driver.set_outdated_rules(outdated.clone());
+        outdated.filter(|_| !is_applied).map_or(Ok(()), |outdated| {
+            let detail = format!("{outdated}, and that height is committed");
+            Err(ConfigError::InvalidParameter(detail))
+        })
+    }
+
     /// Applies the revocations and the nodes of `change` even if its other files are unusable. Only
     /// a complete change counts as the loaded revision.
     fn apply_change(
@@ -140,6 +165,7 @@ impl<M: Machine> Reloader<M> {
         }
         check_protocol_version(config.protocol_version)?;
         driver.set_protocol_version(config.protocol_version);
+        let rules_result = self.apply_rules(driver, config);
         // Addresses change first, so that no moved peer's new generation is sent to its old address.
         if config.nodes != self.config.nodes || config.list_members() != self.config.list_members()
         {
@@ -162,7 +188,7 @@ impl<M: Machine> Reloader<M> {
         driver.update_generations(config);
         let storage = cluster.store_revocations(self.node);
         crate::node::sync_node_files(&cluster, self.node);
-        let (result, revision) = (storage.and(result), config.revision);
+        let (result, revision) = (storage.and(result).and(rules_result), config.revision);
         if result.is_ok() {
             let process = &driver.resources.process;
             process.set_config(config, change.digest);

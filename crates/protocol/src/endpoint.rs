@@ -1,12 +1,15 @@
 //! A state machine together with its links.
 
+mod height_limit;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kiroa_types::{NodeId, SessionId};
 
+use self::height_limit::HeightLimit;
 use crate::{
     Backlogs, Connection, Frame, Generations, Hop, Input, Job, JobClass, LinkOptions, Machine,
-    Metrics, Outbox, RequestId, Stage, Timestamp,
+    Message, Metrics, Outbox, RequestId, Stage, Timestamp,
     link::{Link, LinkContext, Route},
     machine::Output,
     timing::DeadlineTable,
@@ -63,6 +66,7 @@ pub struct Endpoint<M: Machine> {
     are_peers_named: bool,
     generations: Generations,
     protocol_version: u16,
+    height_limit: HeightLimit,
     link_deadlines: DeadlineTable<NodeId>,
     backlogs: Backlogs,
     /// Peers whose link may have frames to transmit.
@@ -85,6 +89,7 @@ impl<M: Machine> Endpoint<M> {
             are_peers_named: false,
             generations: Generations::default(),
             protocol_version: kiroa_types::PROTOCOL_VERSION,
+            height_limit: HeightLimit::default(),
             link_deadlines: DeadlineTable::new(),
             backlogs: Backlogs::default(),
             dirty_peers: BTreeSet::new(),
@@ -115,6 +120,23 @@ impl<M: Machine> Endpoint<M> {
         }
         self.are_peers_named = true;
         peers.iter().for_each(|&peer| self.add_peer(peer));
+    }
+
+    /// Replaces the height before whose block the node stops, and the cause that it then reports.
+    /// Returns false, and sets no limit, if the node has seen that height committed.
+    pub fn set_height_limit(
+        &mut self,
+        limit: Option<(u64, Box<dyn std::error::Error + Send + Sync>)>,
+    ) -> bool {
+        self.height_limit.set_limit(limit)
+    }
+
+    /// Returns whether the node may send or handle `message`, and otherwise stops it.
+    fn admit_message(&mut self, message: &Message) -> bool {
+        let cause = self.height_limit.observe_message(message);
+        self.is_stopped |= cause.is_some();
+        self.effects.extend(cause.map(Effect::Stop));
+        !self.is_stopped
     }
 
     /// Replaces the revocations. The transport must already enforce them on direct connections.
@@ -157,11 +179,11 @@ impl<M: Machine> Endpoint<M> {
             link.handle_frame(now, route, frame, context)
         });
         match message {
-            Some(message) if message.is_within_limits() => {
+            Some(message) if !message.is_within_limits() => self.context.counters.refusals += 1,
+            Some(message) if self.admit_message(&message) => {
                 self.handle_input(now, Input::Message { from, message })
             }
-            Some(_) => self.context.counters.refusals += 1,
-            None => {}
+            _ => {}
         }
     }
 
@@ -308,6 +330,7 @@ impl<M: Machine> Endpoint<M> {
             self.backlogs = std::mem::take(&mut outbox.backlogs);
             for output in outbox.outputs.drain(..) {
                 match output {
+                    Output::Send(_, ref message) if !self.admit_message(message) => {}
                     Output::Send(peer, message) if peer == self.node => {
                         loopback.push_back(Input::Message {
                             from: peer,

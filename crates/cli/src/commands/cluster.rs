@@ -1,5 +1,6 @@
 //! `kiroa cluster`.
 
+mod rules;
 mod upgrade;
 mod wait;
 
@@ -10,10 +11,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use kiroa_client::ClientOptions;
 use kiroa_config::{ClusterEditor, StatelessRole};
 use kiroa_types::NodeId;
 
-use crate::layout::{read_hosts, warn_of_critical_zones};
+use crate::{
+    layout::{read_hosts, warn_of_critical_zones},
+    node_report::open_query_client,
+};
 
 /// Add, remove and move nodes, change the replica count and split the partitions, also while the cluster runs
 ///
@@ -106,7 +111,7 @@ enum Action {
         #[arg(long, value_name = "HOSTS")]
         hosts: Option<String>,
     },
-    /// Write a new revision to the bundles, after an edit of the tuning or the zones in cluster.toml
+    /// Write a new revision to the bundles, after an edit of the tuning, the zones or the rules in cluster.toml
     Update,
     /// Make the cluster use this build's protocol and storage format, once every node runs it
     ///
@@ -128,11 +133,23 @@ enum Action {
     },
 }
 
-/// Opens `directory` for a change, unless the nodes would refuse its tuning.
+/// Opens `directory` for a change, unless the nodes would refuse its tuning or its rules.
 pub(super) fn open_editor(directory: &Path) -> Result<ClusterEditor> {
     let editor = ClusterEditor::open(directory)?;
     kiroa_node::check_tuning(&editor.config().tuning)?;
+    rules::check_supported_rules(editor.config())?;
     Ok(editor)
+}
+
+/// Publishes the edits of `cluster.toml` in `directory`.
+#[tokio::main(flavor = "current_thread")]
+async fn publish_edits(directory: &Path) -> Result<()> {
+    let editor = open_editor(directory)?;
+    // This command also repairs a directory whose credentials are incomplete.
+    if let Ok(client) = open_query_client(directory, ClientOptions::default()) {
+        rules::check_committed_rules(&client, editor.config()).await?;
+    }
+    commit_changes(editor)
 }
 
 /// Writes the changes of `editor` and says what remains to be done.
@@ -216,7 +233,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
                 .iter()
                 .try_for_each(|node| writeln!(io::stdout(), "{node}"))?)
         }
-        Action::Update => commit_changes(open_editor()?),
+        Action::Update => publish_edits(&arguments.directory),
         Action::FinalizeUpgrade { timeout } => {
             upgrade::finalize_upgrade(&arguments.directory, timeout)
         }

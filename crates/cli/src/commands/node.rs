@@ -60,10 +60,11 @@ fn run_until_failure(arguments: &Arguments) -> anyhow::Result<std::convert::Infa
         faults: arguments.faults.to_faults()?,
         is_fault_control_enabled: arguments.enable_fault_control,
     };
-    let cluster = Cluster::open(&arguments.directory).map_err(NodeError::Config)?;
-    let ledger = Ledger::from_rules(&cluster.config.rules)
+    let open_cluster = || Cluster::open(&arguments.directory).map_err(NodeError::Config);
+    let genesis = load_genesis(&open_cluster()?, arguments.name)?;
+    // A schedule may have been published while the genesis was read.
+    let ledger = Ledger::from_rules(&open_cluster()?.config.rules)
         .context("cannot use the `rules` of cluster.toml")?;
-    let genesis = load_genesis(&cluster, arguments.name)?;
     // SAFETY: any thread may call the function at any time.
     kiroa_node::register_memory_release(|| unsafe { libmimalloc_sys::mi_collect(true) });
     Ok(run_node(

@@ -18,6 +18,7 @@ mod process;
 mod proxy;
 mod recovery;
 mod rules;
+mod rules_schedule;
 mod snapshot;
 mod speculation;
 mod trace;

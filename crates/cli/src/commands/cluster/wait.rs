@@ -12,7 +12,10 @@ use kiroa_config::{Cluster, ClusterConfig, RELOAD_INTERVAL};
 use kiroa_harness::format_voting_status;
 use kiroa_types::NodeId;
 
-use super::{commit_changes, open_editor};
+use super::{
+    commit_changes, open_editor,
+    rules::{check_committed_rules, check_supported_rules, describe_rules},
+};
 use crate::node_report::{NodeReport, collect_reports, open_query_client};
 
 /// Returns the assignment of the one setting that decides which blocks commit. Hosts may differ in
@@ -113,13 +116,16 @@ pub(super) async fn wait_for_change(directory: &Path, timeout: Duration) -> Resu
     loop {
         let cluster = Cluster::open(directory)?;
         let (config, revision) = (&cluster.config, cluster.config.revision);
+        check_supported_rules(config)?;
         // The host of a leaving replica may be lost.
         let mut nodes = config.list_nodes();
         nodes.retain(|&node| !config.is_leaving(node));
-        let (reports, partition_problems) = tokio::join!(
+        let (reports, partition_problems, rules_result) = tokio::join!(
             collect_reports(&client, nodes),
-            list_partition_problems(&client, config)
+            list_partition_problems(&client, config),
+            check_committed_rules(&client, config)
         );
+        rules_result?;
         let node_problems = reports.iter().filter_map(|(node, report)| match report {
             Ok(report) => find_node_problem(config, *node, report),
             Err(error) => Some(error.to_string()),
@@ -138,7 +144,10 @@ pub(super) async fn wait_for_change(directory: &Path, timeout: Duration) -> Resu
         }
         if problems.is_empty() {
             for (node, report) in reports {
-                if let Some(difference) = describe_tuning(config, node, &report?) {
+                let report = report?;
+                let tuning = describe_tuning(config, node, &report);
+                let rules = describe_rules(config, node, &report);
+                for difference in tuning.into_iter().chain(rules) {
                     writeln!(io::stderr(), "{difference}")?;
                 }
             }

@@ -1,0 +1,82 @@
+//! Stops a node of any role before it takes part in the block at some height.
+
+use std::error::Error;
+
+use crate::{Message, Phase, RulesClaim};
+
+type StopCause = Box<dyn Error + Send + Sync>;
+
+/// Follows the heights in the heartbeats and statuses that a node sends and receives. No role
+/// handles a block before such a message has named it.
+#[derive(Default)]
+pub(super) struct HeightLimit {
+    committed_height: u64,
+    /// The first height that the node must not reach.
+    limit: Option<(u64, StopCause)>,
+}
+
+/// Returns the committed height and the highest block that `message` names.
+fn find_heights(message: &Message) -> Option<(u64, u64)> {
+    let claim = match message {
+        Message::ShardHeartbeat { live_attempts, .. } => {
+            let heights = live_attempts.attempts.iter().map(|it| it.session.height);
+            return Some((live_attempts.committed_height, heights.fold(0, u64::max)));
+        }
+        Message::ReplicaHeartbeat(heartbeat) => match &heartbeat.phase {
+            Phase::Lead(leadership) => RulesClaim::from(leadership),
+            _ => return None,
+        },
+        Message::ReplicaStatus(status) => RulesClaim::from(&**status),
+        _ => return None,
+    };
+    Some((claim.committed_height, claim.last_height))
+}
+
+impl HeightLimit {
+    /// Replaces the limit. Returns false, and has none, if that height is already committed.
+    pub(super) fn set_limit(&mut self, limit: Option<(u64, StopCause)>) -> bool {
+        self.limit = limit;
+        let is_passed = |(height, _): &mut (u64, StopCause)| *height <= self.committed_height;
+        self.limit.take_if(is_passed).is_none()
+    }
+
+    /// Returns the cause of the stop if `message` names a block at the limit, or if that block is
+    /// the next one. The node must then neither handle nor send `message`.
+    pub(super) fn observe_message(&mut self, message: &Message) -> Option<StopCause> {
+        let (committed_height, last_height) = find_heights(message)?;
+        self.committed_height = self.committed_height.max(committed_height);
+        let reached_height = last_height.max(self.committed_height.saturating_add(1));
+        let limit = self.limit.take_if(|(height, _)| *height <= reached_height);
+        limit.map(|(_, cause)| cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LiveAttempts;
+
+    fn observe_commit(limit: &mut HeightLimit, committed_height: u64) -> bool {
+        let message = Message::ShardHeartbeat {
+            live_attempts: LiveAttempts {
+                committed_height,
+                ..LiveAttempts::default()
+            },
+            partitions: Vec::new(),
+            is_status_requested: false,
+        };
+        limit.observe_message(&message).is_some()
+    }
+
+    #[test]
+    fn limit_stops_before_its_height_unless_that_is_committed_or_the_limit_is_removed() {
+        let limit = &mut HeightLimit::default();
+        assert!(!observe_commit(limit, 5));
+        assert!(!limit.set_limit(Some((5, "cause".into()))));
+        assert!(!observe_commit(limit, 6));
+        assert!(limit.set_limit(Some((8, "cause".into()))) && limit.set_limit(None));
+        assert!(!observe_commit(limit, 7));
+        assert!(limit.set_limit(Some((10, "cause".into()))));
+        assert_eq!([8, 9].map(|it| observe_commit(limit, it)), [false, true]);
+    }
+}
