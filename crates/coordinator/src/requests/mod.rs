@@ -101,6 +101,8 @@ enum Condition {
     ValuesQuery(u64, StateVersion),
     /// The query with this sequence has found the header at which the keys then are queried.
     HeaderQuery(u64, Vec<Key>),
+    /// As [`Self::HeaderQuery`], for the values at a version that the header must have.
+    VersionQuery(u64, StateVersion, Vec<Key>),
     /// A round that starts at `sequence` confirms that this coordinator was not deposed. Without
     /// it, a paused coordinator could refuse a valid block or return an outdated record as the latest.
     Confirmed { sequence: u64, answer: Box<Answer> },
@@ -118,7 +120,8 @@ impl Condition {
         match *self {
             Self::Query(sequence)
             | Self::ValuesQuery(sequence, _)
-            | Self::HeaderQuery(sequence, _) => Some(sequence),
+            | Self::HeaderQuery(sequence, _)
+            | Self::VersionQuery(sequence, ..) => Some(sequence),
             _ => None,
         }
     }
@@ -362,7 +365,7 @@ impl Requests {
                 })
             }
             Request::ReadValues { keys, version } => {
-                self.start_values_query(&keys, version, context)
+                self.start_values_query(keys, version, context)
             }
             Request::GetRecords { keys, height } => self.start_records_query(keys, height, context),
             Request::GetStatus
@@ -377,7 +380,7 @@ impl Requests {
 
     fn start_values_query(
         &mut self,
-        keys: &[Key],
+        keys: Vec<Key>,
         version: Option<StateVersion>,
         context: &mut RequestContext<'_>,
     ) -> Result<Condition, ApiError> {
@@ -387,16 +390,38 @@ impl Requests {
                 keys.len()
             )));
         }
-        let version = version.unwrap_or(context.commits.history().committed().version);
-        check_readable(version, context)?;
-        if keys.is_empty() {
-            let values = Vec::new();
-            return Ok(Condition::Answered(
-                Ok(Response::Values { version, values }).into(),
-            ));
+        let history = context.commits.history();
+        let Some(version) = version else {
+            let version = history.committed().version;
+            return Ok(match keys.is_empty() {
+                // The caller then reads at that version, which confirms the epoch.
+                true => Condition::Answered(answer_without_values(version).into()),
+                false => self.query_values(&keys, version, context),
+            });
+        };
+        let height = version.height;
+        if height < self.base_height {
+            return Err(ApiError::NotRetained { height });
         }
-        let sequence = self.queries.query_values(keys, version, context);
-        Ok(Condition::ValuesQuery(sequence, version))
+        if height < history.committed_height() && history.get_result(height).is_none() {
+            let sequence = self.queries.query_header(height, context);
+            return Ok(Condition::VersionQuery(sequence, version, keys));
+        }
+        check_readable(version, context)?;
+        Ok(self.query_values(&keys, version, context))
+    }
+
+    /// Reads `keys` at the readable `version`. Even without a key, the answer confirms the epoch.
+    fn query_values(
+        &mut self,
+        keys: &[Key],
+        version: StateVersion,
+        context: &mut RequestContext<'_>,
+    ) -> Condition {
+        if keys.is_empty() {
+            return Condition::confirm_answer(answer_without_values(version), context);
+        }
+        Condition::ValuesQuery(self.queries.query_values(keys, version, context), version)
     }
 
     fn start_records_query(
@@ -499,6 +524,19 @@ impl Requests {
                     answer => answer.map(|(answer, _)| answer),
                 }
             }
+            Condition::VersionQuery(sequence, version, ref keys) => {
+                match self.queries.take_answer(sequence, context) {
+                    Some((Ok(Response::Result(result)), _)) if result.header.version == version => {
+                        waiter.condition = self.query_values(keys, version, context);
+                        None
+                    }
+                    Some((Ok(_), _)) => Some(Err(ApiError::UnknownVersion {
+                        version,
+                        has_final_rival: true,
+                    })),
+                    answer => answer.map(|(answer, _)| answer),
+                }
+            }
             Condition::ValuesQuery(_, version)
                 if let Err(error) = check_readable(version, context) =>
             {
@@ -566,12 +604,18 @@ impl Requests {
     }
 }
 
-/// Fails unless `version` is that of a live session or of a recent committed block.
+fn answer_without_values(version: StateVersion) -> Answer {
+    let values = Vec::new();
+    Ok(Response::Values { version, values })
+}
+
+/// Fails if `version` is neither that of a live session nor committed. Only the replicas can tell
+/// that for a version below the recent headers.
 fn check_readable(version: StateVersion, context: &RequestContext<'_>) -> Result<(), ApiError> {
     let (history, height) = (context.commits.history(), version.height);
     match history.get_result(height) {
         Some(result) if result.header.version == version => Ok(()),
-        None if height < history.committed_height() => Err(ApiError::NotRetained { height }),
+        None if height < history.committed_height() => Ok(()),
         None if context.pipeline.sessions().find_session(version).is_some() => Ok(()),
         _ => Err(ApiError::UnknownVersion {
             version,

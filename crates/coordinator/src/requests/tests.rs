@@ -245,3 +245,52 @@ fn deferral_counts_against_the_request_timeout() {
         assert_eq!(context.pipeline.sessions().iter().len(), session_count);
     }
 }
+
+#[test]
+fn read_without_keys_at_a_version_is_answered_only_after_a_confirmation() {
+    let unconfirmed = create_replicas(Default::default());
+    let (mut components, mut requests) = (Components::new(), Requests::new(0));
+    let (keys, version) = (Vec::new(), Some(create_genesis().version));
+    let context = &mut components.create_context(&unconfirmed);
+    requests.handle_request(1, Request::ReadValues { keys, version }, context);
+    for (replicas, waiter_count) in [(unconfirmed, 1), (create_confirming_replicas(), 0)] {
+        requests.resolve_waiters(&mut components.create_context(&replicas));
+        assert_eq!(requests.count_waiters(), waiter_count);
+    }
+}
+
+#[test]
+fn read_below_the_recent_headers_reaches_the_replicas_if_their_header_has_its_version() {
+    let create_header = |height| {
+        let mut header = create_genesis();
+        header.version.height = height;
+        header
+    };
+    let (replicas, header) = (create_confirming_replicas(), create_header(5));
+    let replica = create_topology().list_state_nodes().next().unwrap();
+    for (lineage, is_read) in [(header.version.lineage, true), (Hash([7; 32]), false)] {
+        let (mut components, mut requests) = (Components::new(), Requests::new(0));
+        let mut status = create_status(None);
+        status.headers = vec![create_header(1000)];
+        components
+            .commits
+            .observe_status(replica, &mut status, false);
+        let context = &mut components.create_context(&replicas);
+        let (keys, version) = (vec![Hash::ZERO], Some(StateVersion { height: 5, lineage }));
+        requests.handle_request(1, Request::ReadValues { keys, version }, context);
+        requests.resolve_waiters(context);
+        let waiter = requests.waiters.first().expect("the header is awaited");
+        let sequence = waiter.condition.get_query_sequence().unwrap();
+        let receipts = None;
+        let answer = Ok(kiroa_protocol::QueryAnswer::Result { header, receipts });
+        (requests.queries()).handle_reply((replica, sequence), answer, context);
+        requests.resolve_waiters(context);
+        match requests.waiters.first().map(|it| &it.condition) {
+            Some(Condition::ValuesQuery(_, version)) => {
+                assert!(is_read && *version == header.version)
+            }
+            None => assert!(!is_read),
+            Some(_) => panic!("the header was not used"),
+        }
+    }
+}
