@@ -137,6 +137,7 @@ async fn record_blocks(
         let deadline = commit.received_at + load.timeout;
         RecordLine {
             block: (&commit.result.header).into(),
+            header_hash: Some(commit.result.compute_header_hash()),
             latency_ms: convert_to_ms(commit.received_at - scheduled_at),
             partition_roots: fetch_partition_roots(client, height, deadline).await,
         }

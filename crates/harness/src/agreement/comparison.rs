@@ -23,7 +23,8 @@ struct Partition {
 struct Disagreement {
     height: u64,
     records: [String; 2],
-    /// The first of `block_hash`, `state_root`, `receipts_root` and `partition_roots` that differs.
+    /// The first of `block_hash`, `state_root`, `receipts_root`, `header_hash` and `partition_roots`
+    /// that differs.
     field: &'static str,
     values: [Hash; 2],
     /// The lowest one that differs; `None` if all that both records have are equal.
@@ -110,7 +111,10 @@ impl<'a> Entry<'a> {
             ("state_root", blocks.map(|block| block.state_root)),
             ("receipts_root", blocks.map(|block| block.receipts_root)),
         ];
-        (fields.into_iter().find(|(_, [left, right])| left != right))
+        let header_hashes = self.line.header_hash.zip(other.line.header_hash);
+        let header_field = header_hashes.map(|hashes| ("header_hash", hashes.into()));
+        let mut fields = fields.into_iter().chain(header_field);
+        (fields.find(|(_, [left, right])| left != right))
             .or_else(|| Some(("partition_roots", self.find_differing_partition(other)?.1)))
     }
 }
@@ -298,6 +302,7 @@ mod tests {
                     state_root: Hash::ZERO,
                     receipts_root: Hash::ZERO,
                 },
+                header_hash: Some(Hash::ZERO),
                 latency_ms: 10.0,
                 partition_roots: (0..8).map(hash_range).collect(),
             };
@@ -310,6 +315,16 @@ mod tests {
             name: name.into(),
             lines: (1..=3).map(create_line).collect(),
         }
+    }
+
+    #[test]
+    fn equal_roots_under_other_rules_are_a_disagreement() {
+        let mut validators = ["first", "second"].map(|name| create_record(name, 2, None));
+        validators[1].lines.get_mut(&3).unwrap().header_hash = Some(Hash::digest(b"rules 2"));
+        let comparison = Comparison::new(&validators, None, SLOT);
+        assert!(comparison.check_agreement().is_err());
+        let found = comparison.disagreement.unwrap();
+        assert_eq!((found.height, found.field), (3, "header_hash"));
     }
 
     #[test]

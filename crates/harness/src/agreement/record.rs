@@ -14,6 +14,9 @@ pub struct RecordLine {
     /// The block's hash and roots.
     #[serde(flatten)]
     pub block: BlockLine,
+    /// It also covers the chain's rules. Records of earlier releases lack it.
+    #[serde(default)]
+    pub header_hash: Option<Hash>,
     /// From the block's scheduled time until its durable result.
     pub latency_ms: f64,
     /// The subtree root of each partition; `None` if no replica of it answered.
