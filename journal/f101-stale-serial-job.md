@@ -20,3 +20,6 @@ the chain has lent its executor for the completion's block, and the executor ref
 **Tests.** `p1_job_of_a_chain_that_left_the_shard_does_not_reach_the_chain_after_its_return` gave a wrong output before the fix. The simulator never delayed one job by more than
 200 ms, so it could not reach the case. Three of ten phases with faults now delay 0.2 to 8% of single jobs by up to 3 s. With completions matched by key again,
 `serial_job_that_outlasts_its_chain_on_a_backup_shard_changes_no_result` failed the assertion at its 196th seed.
+
+**Wrong guess.** Phases that require progress during their faults first got long jobs too, and 8 of 3,750 seeds stalled. In the three that were traced, one replica was down for good and another restarted
+without a verified majority. Those phases give the leader 1.5 s to demote the first, which a job of 3 s exceeds; that wait is inherent. Long jobs are now drawn only where progress is required after the faults.

@@ -27,10 +27,12 @@ impl Scenario {
         scenario
     }
 
-    /// Delays single jobs in some phases that have faults, and no limit or expected problem.
+    /// Delays single jobs in some phases that have faults, and require nothing until those end.
     fn draw_long_jobs(&mut self, random: &mut Random) {
         for phase in &mut self.phases {
-            let is_eligible = phase.latency_limit.is_none() && phase.expected_problem.is_none();
+            let is_eligible = phase.latency_limit.is_none()
+                && phase.expected_problem.is_none()
+                && phase.required_block_count == 0;
             if !phase.faults.is_empty() && is_eligible && random.draw_bool(0.3) {
                 phase.long_job_probability = random.choose_item(&[0.002, 0.01, 0.03, 0.08]);
             }
