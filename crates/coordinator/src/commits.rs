@@ -8,10 +8,12 @@ use kiroa_protocol::{
     api::{ApiError, BlockResult},
 };
 use kiroa_types::{
-    BuildId, Hash, Header, NodeId, SessionId, StateVersion, SubtreeRoot, limits::MAX_LIVE_SESSIONS,
+    BuildId, Divergence, Hash, Header, NodeId, SessionId, StateVersion, SubtreeRoot,
+    limits::MAX_LIVE_SESSIONS,
 };
 
 use crate::{
+    divergence::DivergenceState,
     history::History,
     receipt_requests::ReceiptRequests,
     replicas::{Replica, Replicas, has_state},
@@ -104,8 +106,10 @@ pub(crate) struct Commits {
     /// The receipts of uncommitted sessions with their digest. Replicas send them only once.
     receipts: BTreeMap<SessionId, (Hash, Bytes)>,
     receipt_requests: ReceiptRequests,
-    /// Set once results disagree. Nothing commits until the process restarts.
-    divergence: Option<ApiError>,
+    divergence: DivergenceState,
+    /// Set once a replica has committed another block than this coordinator. That replica's disk
+    /// keeps the evidence, so nothing commits until this process restarts.
+    history_conflict: Option<ApiError>,
     /// Whether a split holds the watermark.
     is_paused: bool,
     block_count: u64,
@@ -118,7 +122,8 @@ impl Commits {
             history: History::new(base, build),
             receipts: BTreeMap::new(),
             receipt_requests: ReceiptRequests::default(),
-            divergence: None,
+            divergence: DivergenceState::default(),
+            history_conflict: None,
             is_paused: false,
             block_count: 0,
             transaction_count: 0,
@@ -129,8 +134,21 @@ impl Commits {
         &self.history
     }
 
-    pub(crate) fn divergence(&self) -> Option<&ApiError> {
-        self.divergence.as_ref()
+    pub(crate) fn divergence(&self) -> &DivergenceState {
+        &self.divergence
+    }
+
+    pub(crate) fn divergence_mut(&mut self) -> &mut DivergenceState {
+        &mut self.divergence
+    }
+
+    pub(crate) fn history_conflict(&self) -> Option<&ApiError> {
+        self.history_conflict.as_ref()
+    }
+
+    /// Returns why no further block is taken, if results or histories disagree.
+    pub(crate) fn find_problem(&self) -> Option<ApiError> {
+        (self.divergence.find_problem()).or_else(|| self.history_conflict.clone())
     }
 
     /// Returns the numbers of blocks and of transactions that this coordinator committed.
@@ -152,22 +170,26 @@ impl Commits {
         self.history.clear_partition_roots();
     }
 
-    /// Stops commits for good.
+    /// Stops the commits from `height` on for good.
     pub(crate) fn report_divergence(&mut self, height: u64, detail: String) {
-        if self.divergence.is_none() {
-            tracing::error!(height, detail, "results disagree; commits are stopped");
-            self.divergence = Some(ApiError::Divergence { height, detail });
-        }
+        (self.divergence).record_report(Divergence { height, detail }, None);
     }
 
     fn observe_headers(&mut self, from: NodeId, status: &ReplicaStatus, is_leading: bool) {
         let Some(header) = status.headers.last().filter(|_| has_state(status)) else {
             return;
         };
-        let known = self.history.get_result(header.version.height);
-        if known.is_some_and(|known| known.header != *header) {
+        let height = header.version.height;
+        if let Some(known) = self.history.get_result(height)
+            && known.header != *header
+        {
             let detail = format!("{from} has committed another header");
-            self.report_divergence(header.version.height, detail);
+            if known.header.version == header.version {
+                self.report_divergence(height, detail);
+            } else if self.history_conflict.is_none() {
+                tracing::error!(height, detail, "results disagree; commits are stopped");
+                self.history_conflict = Some(ApiError::Divergence { height, detail });
+            }
         }
         if !is_leading {
             self.history.merge_headers(&status.headers);
@@ -225,8 +247,10 @@ impl Commits {
         session: SessionId,
         requirement: Requirement,
     ) -> Option<(BlockResult, Vec<SubtreeRoot>)> {
+        let is_blocked =
+            self.divergence.blocks_height(session.height) || self.history_conflict.is_some();
         let outcomes = match collect_outcomes(replicas, epoch, &session, requirement) {
-            Ok(outcomes) => outcomes.filter(|_| self.divergence.is_none())?,
+            Ok(outcomes) => outcomes.filter(|_| !is_blocked)?,
             Err((first, second)) => {
                 let detail = format!("{first} and {second} report different outcomes");
                 self.report_divergence(session.height, detail);

@@ -285,10 +285,20 @@ impl Coordinator {
                 .health
                 .detector_mut()
                 .record_probe_reply(self.now, id, probe.sent_at),
-            (NodeId::State { .. }, Message::ReplicaStatus(status))
-                if self.heartbeats.is_issued(status.heartbeat)
-                    && (self.replicas.contains(from) || self.is_child(from)) =>
+            (NodeId::State { .. }, Message::Divergence(divergence)) if self.is_replica(from) => {
+                (self.commits.divergence_mut()).record_report(divergence, None)
+            }
+            (NodeId::State { .. }, Message::DivergentStatus(divergence, status))
+                if self.is_replica(from) =>
             {
+                (self.commits.divergence_mut()).record_report(divergence.clone(), None);
+                self.handle_message(from, Message::ReplicaStatus(status), outbox);
+                (self.commits.divergence_mut()).record_report(divergence, Some(from));
+            }
+            (NodeId::State { .. }, Message::ReplicaStatus(status))
+                if self.heartbeats.is_issued(status.heartbeat) && self.is_replica(from) =>
+            {
+                self.commits.divergence_mut().remove_holder(from);
                 match self.rules_fence.admit_claim(from, status.as_ref().into()) {
                     Ok(true) if self.is_child(from) => self.handle_child_status(from, *status),
                     Ok(true) => self.handle_replica_status(from, *status),

@@ -15,6 +15,7 @@
 mod commits;
 mod coordinator;
 mod detector;
+mod divergence;
 mod election;
 mod health;
 mod heartbeats;

@@ -121,6 +121,11 @@ pub enum Message {
     /// Replica to its leader, and to the shards whose reads wait for its disk: blocks have read from
     /// that disk since the last such message. From protocol 7 on.
     DiskProgress,
+    /// Between a coordinator and a replica, from protocol 7 on. The replica stores it.
+    Divergence(kiroa_types::Divergence),
+    /// Replaces [`Message::ReplicaStatus`] once the replica has stored a divergence, so that no
+    /// coordinator counts the status without it.
+    DivergentStatus(kiroa_types::Divergence, Box<ReplicaStatus>),
 }
 
 impl From<Envelope> for Message {
@@ -158,7 +163,7 @@ impl Message {
 
     /// Returns whether the message can answer a poll, and the answer to the next one replaces it.
     pub(crate) fn is_poll_reply(&self) -> bool {
-        matches!(self, Self::ReplicaStatus(status)
+        matches!(self, Self::ReplicaStatus(status) | Self::DivergentStatus(_, status)
             if status.versions.iter().all(|report| report.receipts.is_none()))
     }
 
@@ -172,7 +177,7 @@ impl Message {
                 Self::CatchUp(bytes) | Self::OpenBuckets { buckets: bytes, .. } => bytes.len(),
                 Self::StoreKeys(keys) | Self::OpenKeys { keys, .. } => keys.as_bytes().len(),
                 Self::Run(block_run) => block_run.run.count_bytes(),
-                Self::ReplicaStatus(status) => status
+                Self::ReplicaStatus(status) | Self::DivergentStatus(_, status) => status
                     .versions
                     .iter()
                     .flat_map(|report| &report.receipts)

@@ -98,9 +98,12 @@ impl Message {
                 Phase::Lead(leadership) => check_leadership(leadership),
                 Phase::Probe { .. } | Phase::Elect { .. } | Phase::Retire => true,
             },
-            Self::ReplicaStatus(status) => check_replica_status(status),
+            Self::ReplicaStatus(status) | Self::DivergentStatus(_, status) => {
+                check_replica_status(status)
+            }
             Self::PathProbe(probe) => probe.peers.len() <= MAX_LIST_LENGTH,
             Self::Query { .. }
+            | Self::Divergence(_)
             | Self::QueryReply { .. }
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }

@@ -101,6 +101,8 @@ pub(crate) struct Checker {
     pub(crate) is_beyond_tolerance: bool,
     /// Whether a shard has restarted or an unexpected message was injected.
     pub(crate) may_fail_slices: bool,
+    /// Whether a replica was sent two different outputs of one slice.
+    pub(crate) is_divergence_injected: bool,
     pub(crate) coverage: Coverage,
 }
 
@@ -207,6 +209,7 @@ impl Checker {
             acknowledged: (0, 0),
             is_beyond_tolerance: false,
             may_fail_slices: false,
+            is_divergence_injected: false,
             coverage: Coverage::default(),
         }
     }

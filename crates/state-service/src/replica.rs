@@ -1,6 +1,7 @@
 //! The machine. It passes each input to a component, and orders the components' work.
 
 mod actions;
+mod divergence;
 mod recovery;
 
 use std::collections::BTreeSet;
@@ -12,7 +13,11 @@ use kiroa_protocol::{
 use kiroa_storage::{Identity, StorageError};
 use kiroa_types::{ClusterMembers, HistoryId, LayoutPhase, NodeId, Partitioning, Topology};
 
-use self::{actions::run_job, recovery::Attachment};
+use self::{
+    actions::run_job,
+    divergence::{DivergenceRecord, StoredDivergence},
+    recovery::Attachment,
+};
 use crate::{
     catch_up::{CatchUp, CatchUpEvent, TransferProgress},
     deadlines::Deadlines,
@@ -55,7 +60,10 @@ pub struct Completion {
 }
 
 enum Event {
+    /// The first load.
+    Started(Result<Loaded>, StoredDivergence),
     Loaded(Result<Loaded>),
+    DivergenceStored(StoredDivergence),
     /// It is void unless the number is that of the states loaded so far.
     State(u64, StateEvent),
     CatchUp(CatchUpEvent),
@@ -81,6 +89,7 @@ pub struct Replica {
     slot: StateSlot,
     /// The failed load that waits for its repetition, or for a survey of the peers.
     read_failure: Option<ReadFailure>,
+    divergence: DivergenceRecord,
     epochs: Epochs,
     promisees: Promisees,
     lease: Lease,
@@ -122,6 +131,7 @@ impl Replica {
             min_tolerance: members.min_tolerance,
             attachment: Attachment::Coordinators,
             read_failure: None,
+            divergence: DivergenceRecord::new(disk.disk.clone(), disk.identity.cluster_id),
             epochs: Epochs::default(),
             promisees: Promisees::default(),
             lease: Lease::default(),
@@ -284,6 +294,9 @@ impl Replica {
             (NodeId::Coordinator(_), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.handle_heartbeat(now, from, heartbeat)?
             }
+            (NodeId::Coordinator(_), Message::Divergence(divergence)) => {
+                self.divergence.record_report(divergence)
+            }
             (NodeId::Coordinator(_), Message::Query { id, query }) => {
                 self.queries
                     .handle_query(from, id, query, self.slot.get_readable())
@@ -412,6 +425,12 @@ impl Replica {
 
     fn handle_event(&mut self, now: Timestamp, event: Event, outbox: &mut Outbox<Self>) -> Result {
         match event {
+            Event::Started(loaded, divergence) => {
+                let loaded = loaded?;
+                self.divergence.finish_job(divergence)?;
+                self.install_loaded(now, loaded)?
+            }
+            Event::DivergenceStored(divergence) => self.divergence.finish_job(divergence)?,
             Event::Loaded(loaded) => self.install_loaded(now, loaded?)?,
             Event::State(load_count, event) => {
                 if load_count == self.slot.load_count()
@@ -524,7 +543,10 @@ impl Replica {
         self.perform_actions(outbox);
         self.catch_up.observe_transfers(now, outbox.backlogs());
         if let Some(load) = self.slot.poll_load() {
-            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
+            let read_divergence = self.divergence.create_read_job();
+            run_job(outbox, JobClass::Background, || {
+                Event::Started(load(), read_divergence())
+            });
         }
         self.advance_read_failure(deadlines, outbox)?;
         self.advance_installation(outbox)?;
@@ -551,7 +573,7 @@ impl Replica {
         while self.is_attached()
             && let Some((recipient, status)) = self.coordinators.poll_status(deadlines, &sources)
         {
-            outbox.send_message(recipient, Message::ReplicaStatus(status.into()));
+            (self.divergence).send_status(recipient, status.into(), outbox);
         }
         let times = [deadlines.get_earliest(), self.lease.poll_timeout()];
         self.next_pass_at = times.into_iter().flatten().min();
@@ -640,7 +662,7 @@ impl Machine for Replica {
     type Completion = Completion;
 
     fn handle_input(&mut self, now: Timestamp, input: Input<Self>, outbox: &mut Outbox<Self>) {
-        match self.dispatch_input(now, input, outbox) {
+        match self.dispatch_until_divergence(now, input, outbox) {
             Ok(()) => {}
             // The stop has closed the storage under a job. A failed write reports its own error.
             Err(ReplicaError::Storage(StorageError::Closed { .. })) if self.stop.is_stopped() => {}
@@ -652,7 +674,7 @@ impl Machine for Replica {
     }
 
     fn poll_timeout(&self) -> Option<Timestamp> {
-        self.next_pass_at
+        self.next_pass_at.filter(|_| !self.divergence.is_stopping())
     }
 
     /// A spare may never vote, so it is ready once it has loaded its disk.

@@ -8,6 +8,7 @@ mod cells;
 mod cluster_members;
 mod decoding;
 mod directory;
+mod divergence;
 mod hash;
 mod hash_many;
 mod history_id;
@@ -34,6 +35,7 @@ pub use cells::{CellChange, Cells};
 pub use cluster_members::{ClusterMembers, PartitionTarget};
 pub use decoding::decode_bounded;
 pub use directory::create_durable_directory;
+pub use divergence::Divergence;
 pub use hash::{Hash, Key, ParseHashError};
 pub use hash_many::{
     HashInput, PairBatch, RecordBatch, hash_many, hash_pair_batch, hash_pairs, hash_record_batch,

@@ -476,6 +476,44 @@ fn halted_cluster_stops_at_its_height_and_exports_an_earlier_one() {
     fixture.submit_prefix(fixture.vector.blocks.len());
 }
 
+/// C8. Only one replica has the divergence at first, and the operator then goes back.
+#[test]
+fn stored_divergence_stops_commits_and_the_height_below_it_can_be_exported() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2 --replicas 3");
+    fixture.submit_prefix(4);
+    fixture.supervisor.kill_node(STATE_NODE).unwrap();
+    let disk = kiroa_storage::FileDisk::open(fixture.cluster.get_data_directory(STATE_NODE));
+    let (height, detail) = (4, "two outputs differ".to_owned());
+    kiroa_storage::store_divergence(
+        std::sync::Arc::new(disk.unwrap()),
+        fixture.cluster.config.cluster_id,
+        kiroa_types::Divergence { height, detail },
+    )
+    .unwrap();
+    fixture.supervisor.start_node(STATE_NODE).unwrap();
+    let replicas = Vec::from_iter(fixture.cluster.config.topology.list_state_nodes());
+    wait_until("every replica has stored the divergence", || {
+        let mut directories = (replicas.iter()).map(|&it| fixture.cluster.get_data_directory(it));
+        directories.all(|directory| directory.join("divergence").exists())
+    });
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fs::remove_dir_all(fixture.cluster.get_data_directory(STATE_NODE)).unwrap();
+    fixture.supervisor.start_nodes(fixture.list_nodes()).unwrap();
+    let mut submit = fixture.create_submit(&encode_block_file(&fixture.vector.blocks));
+    let output = assert_refused(&mut submit, "height 4: two outputs differ");
+    assert!(parse_lines(&output.stdout).len() <= 4);
+    wait_until("the refilled replica has the divergence", || {
+        (fixture.cluster.get_data_directory(STATE_NODE).join("divergence")).exists()
+    });
+    wait_until("a leader answers for the undisputed blocks", || {
+        let output = fixture.create_command("receipts --height 3").output().unwrap();
+        output.status.success()
+    });
+    let exported = ExportedFile::export_with(&fixture, "--height 3");
+    assert_eq!(exported.get_height(), 3);
+    exported.assert_import_continues("--shards 1 --partitions 2");
+}
+
 /// Every segment with a record is then as large, for the limit, as one with millions of them.
 #[test]
 fn segments_above_the_message_limit_reach_a_replaced_replica_and_an_export() {

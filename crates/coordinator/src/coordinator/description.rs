@@ -20,9 +20,8 @@ impl Coordinator {
             .get_refusal()
             .filter(|_| self.replicas.find_successor().is_none());
         self.commits
-            .divergence()
-            .or(refusal)
-            .cloned()
+            .find_problem()
+            .or_else(|| refusal.cloned())
             .or_else(|| self.describe_seal())
             .or_else(|| self.election.describe_wait())
             .or_else(|| find_partition_problem(self.now, &self.replicas, active_epoch, height))
@@ -122,7 +121,7 @@ impl Coordinator {
             coordinator_active = status.is_active.into(), "1 if this coordinator leads the cluster.";
             coordinator_ready = status.problem.is_none().into(), "1 if this coordinator can take blocks, and pending ones make progress.";
             coordinator_stalled = self.find_stall().is_some().into(), "1 if pending blocks have made no progress for 1.5 s.";
-            divergence = matches!(status.problem, Some(ApiError::Divergence { .. })).into(), "1 if commits are stopped because results disagree.";
+            divergence = (self.commits.find_problem().is_some() || matches!(status.problem, Some(ApiError::Divergence { .. }))).into(), "1 if commits are stopped because results disagree.";
             usable_shards = status.usable_shards.len() as u64, "Shards that receive work.";
             pending_requests = self.requests.count_waiters() as u64, "Client requests that await a response.";
         }
@@ -161,7 +160,7 @@ mod tests {
             let (election, context) = &mut coordinator.borrow_election();
             election.advance(context);
         }
-        assert_eq!(coordinator.commits.divergence(), None);
+        assert!(coordinator.commits.divergence().blocks_height(1));
         let mut metrics = Metrics::default();
         coordinator.add_metrics(&mut metrics);
         assert_eq!(metrics.sum_values("divergence"), 1);

@@ -48,6 +48,11 @@ impl Coordinator {
         self.heartbeats.request_round(self.now);
     }
 
+    /// Returns whether `node` is a replica of this layout or of the next.
+    pub(super) fn is_replica(&self, node: NodeId) -> bool {
+        self.replicas.contains(node) || self.is_child(node)
+    }
+
     pub(super) fn is_child(&self, node: NodeId) -> bool {
         self.split
             .as_ref()
@@ -102,7 +107,7 @@ impl Coordinator {
             && partition.record().config_revision <= self.replicas.config_revision()
             && shards.iter().all(|&shard| split.is_shard_current(shard))
             && self.stop_request.is_none()
-            && self.commits.divergence().is_none();
+            && self.commits.find_problem().is_none();
         self.split.as_mut()?.advance(&mut SplitContext {
             now: self.now,
             epoch: self.election.epoch(),

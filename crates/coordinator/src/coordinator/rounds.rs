@@ -19,6 +19,7 @@ impl Coordinator {
     /// Sends the round that is due, or else the live attempts to the replicas if they need them.
     pub(super) fn send_heartbeats(&mut self, outbox: &mut Outbox<Self>) {
         let is_round = self.heartbeats.start_due_round(self.now);
+        self.announce_divergence(is_round, outbox);
         if !self.heartbeats.start_due_update(self.now, is_round) && !is_round {
             return;
         }
@@ -71,6 +72,19 @@ impl Coordinator {
         if is_round {
             self.send_path_probes(outbox);
         }
+    }
+
+    /// Sends a divergence to the replicas of both layouts that have not stored it: at once, and
+    /// then in every round.
+    pub(super) fn announce_divergence(&mut self, is_round: bool, outbox: &mut Outbox<Self>) {
+        let protocol_version = outbox.get_protocol_version();
+        let children = self.split.iter().flat_map(|it| it.children().iter());
+        let nodes = self.replicas.iter().chain(children).map(Replica::node);
+        let state = self.commits.divergence_mut();
+        for (node, divergence) in state.poll_announcements(nodes, is_round, protocol_version) {
+            outbox.send_message(node, Message::Divergence(divergence));
+        }
+        state.update_durability(&self.replicas, protocol_version);
     }
 
     /// Returns what this leader announces to `replica`, unless that has no part in `partition`.

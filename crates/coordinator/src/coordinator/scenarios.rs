@@ -1,13 +1,14 @@
 //! Runs coordinator 0 on virtual time, against replicas that follow its heartbeats at once.
 
 mod admissions;
+mod divergence;
 mod elections;
 mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::{Leadership, PartitionReplicas, Phase, ReplicaHeartbeat};
-use kiroa_types::{MembershipRecord, PartitionTarget, VoterSet};
+use kiroa_types::{Divergence, MembershipRecord, PartitionTarget, VoterSet};
 
 use super::*;
 use crate::{
@@ -37,8 +38,9 @@ struct Fixture {
     statuses: BTreeMap<NodeId, ReplicaStatus>,
     /// Indexes of the replicas, in every partition, that receive no message.
     disconnected: BTreeSet<u16>,
-    /// Indexes of the replicas that answer, but sync no record.
+    /// Indexes of the replicas that answer, but sync no record and no divergence.
     lagging: BTreeSet<u16>,
+    divergences: BTreeMap<NodeId, Divergence>,
     /// The running shards and standbys.
     witnesses: BTreeMap<NodeId, Witness>,
     /// Every record of partition 0 that the coordinator has sent.
@@ -83,6 +85,7 @@ impl Fixture {
             statuses: BTreeMap::new(),
             disconnected: BTreeSet::new(),
             lagging: BTreeSet::new(),
+            divergences: BTreeMap::new(),
             witnesses: [SHARD, STANDBY].map(|it| (it, Witness::default())).into(),
             records: vec![MembershipRecord::new(
                 EPOCH,
@@ -191,12 +194,23 @@ impl Fixture {
                 follow_leader(status, leadership);
             }
         }
-        Some(Message::ReplicaStatus(status.clone().into()))
+        let status = status.clone().into();
+        Some(match self.divergences.get(&node) {
+            Some(divergence) => Message::DivergentStatus(divergence.clone(), status),
+            None => Message::ReplicaStatus(status),
+        })
     }
 
     fn answer_message(&mut self, node: NodeId, message: Message) -> Option<Message> {
         match message {
             Message::ReplicaHeartbeat(heartbeat) => self.answer_heartbeat(node, heartbeat),
+            Message::Divergence(divergence) => {
+                if matches!(node, NodeId::State { replica, .. } if !self.lagging.contains(&replica))
+                {
+                    self.divergences.insert(node, divergence);
+                }
+                None
+            }
             Message::HeightRequest(id) => {
                 self.witnesses
                     .get(&node)

@@ -272,6 +272,8 @@ impl Election {
             Role::Adopting { prefix, .. } => !contains_version(history, prefix, version),
             _ => !contains_version(history, [], version),
         });
+        // No leader commits a disputed block, whether or not an earlier one has.
+        missing_versions.retain(|it| !context.commits.divergence().blocks_height(it.height));
         let is_ignored = matches!(node, NodeId::Shard(_))
             && (report.epoch, report.is_revision_unknown) > (self.epoch, false);
         if is_ignored || (self.is_leading() && !missing_versions.is_empty()) {
@@ -427,7 +429,7 @@ impl Election {
             context.replicas.follow_reported_records(context.now);
         }
         match self.role {
-            _ if context.commits.divergence().is_some() => {}
+            _ if context.commits.history_conflict().is_some() => {}
             Role::Standby => self.start_due_election(context),
             Role::Electing { quorum_since, .. } => self.count_promises(context, quorum_since),
             Role::Adopting { .. } => {
@@ -612,8 +614,13 @@ impl Election {
                 });
             }
         }
+        let prefix = select_prefix(commits.history().committed(), logs).inspect_err(|error| {
+            // A later quorum may lack one of the logs that differ.
+            if let ApiError::Divergence { height, detail } = error {
+                commits.report_divergence(*height, detail.clone());
+            }
+        })?;
         let history = commits.history();
-        let prefix = select_prefix(history.committed(), logs)?;
         let is_contained = |version| contains_version(history, &prefix, version);
         if let Some(known) = self.witnesses.find_missing_version(is_contained) {
             return match replicas.find_confirming_quorum(self.epoch, known.sequence) {
@@ -667,7 +674,11 @@ impl Election {
         };
         let committed =
             std::iter::from_fn(|| Some(prefix.pop_front_if(&mut commit_session)?.0)).collect();
-        if is_adopted && prefix.is_empty() {
+        // Disputed blocks stay logged and uncommitted. The leader then only answers queries.
+        let is_disputed = |(session, _): &(SessionId, BuildId)| {
+            context.commits.divergence().blocks_height(session.height)
+        };
+        if is_adopted && prefix.front().is_none_or(is_disputed) {
             tracing::info!(epoch, committed = %start, "active");
             self.role = Role::Active { start };
             self.adoption_backoff.reset();

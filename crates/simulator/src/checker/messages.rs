@@ -38,9 +38,10 @@ impl Checker {
             (NodeId::Coordinator(index), Message::ReplicaHeartbeat(heartbeat)) => {
                 self.check_heartbeat(index.into(), to, heartbeat)
             }
-            (NodeId::State { .. }, Message::ReplicaStatus(status)) => {
-                self.check_status(from, get_partition(from), status)
-            }
+            (
+                NodeId::State { .. },
+                Message::ReplicaStatus(status) | Message::DivergentStatus(_, status),
+            ) => self.check_status(from, get_partition(from), status),
             _ => Ok(()),
         }
     }

@@ -322,6 +322,9 @@ impl Checker {
             ),
             // No scenario sets a halt height.
             ApiError::Halted { .. } => ("error.halted", false),
+            ApiError::Divergence { .. } if self.is_divergence_injected => {
+                ("error.divergence", true)
+            }
             ApiError::Divergence { .. } | ApiError::OtherHistory { .. } => {
                 return Err(violation!("P4", "{error}"));
             }

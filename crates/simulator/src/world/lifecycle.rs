@@ -394,8 +394,12 @@ impl World<'_> {
         // A replaced history may have been beyond its tolerance.
         let has_old_history = !self.has_latest_history(index);
         let is_unchecked = self.checker.is_beyond_tolerance || has_old_history;
+        let is_divergence =
+            self.checker.is_divergence_injected && error.starts_with("results disagree");
         let replica = self.checker.get_replica_mut(id);
-        let counter = if replica.is_foreign && (replica.is_faulty || !has_disk_error) {
+        let counter = if is_divergence {
+            "stop.divergence"
+        } else if replica.is_foreign && (replica.is_faulty || !has_disk_error) {
             replica.disk.wipe_contents();
             // With an outdated cluster.toml, the node binds the empty disk to the replaced history.
             (replica.is_foreign, replica.promised_epoch) = (has_old_history, 0);

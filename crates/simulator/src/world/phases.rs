@@ -1,5 +1,8 @@
 //! The course of a run: faults, healing, required progress and the final checks.
 
+#[cfg(test)]
+mod divergence_tests;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::api::{ClusterStatus, Standing};

@@ -131,6 +131,10 @@ fn describe_message(message: &Message) -> String {
             phase => format!("{phase:?} {}", heartbeat.id.sequence),
         },
         Message::ReplicaStatus(status) => describe_status(status),
+        Message::Divergence(divergence) => format!("{divergence:?}"),
+        Message::DivergentStatus(divergence, status) => {
+            format!("{} with {divergence:?}", describe_status(status))
+        }
         Message::CatchUp(bytes) => format!("catch-up of {} bytes", bytes.len()),
         Message::KeySubscription { is_subscribed } => format!("key subscription {is_subscribed}"),
         Message::OpenKeys { height, keys } => format!("{} keys of height {height}", keys.len()),

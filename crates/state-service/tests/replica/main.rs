@@ -4,6 +4,7 @@
 mod builds;
 mod catch_up;
 mod cluster;
+mod divergence;
 mod epochs;
 mod execution;
 mod leader;
