@@ -8,11 +8,33 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use kiroa_config::Cluster;
+use kiroa_config::{Cluster, ConfigError};
 use kiroa_types::{NodeId, StateVersion};
+use tokio::sync::oneshot;
 
 /// A coordinator with a hung disk delays its first results by at most this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Repeats the write until it succeeds. It drops `first_attempt` when the first one has ended.
+async fn store_record(
+    cluster: Cluster,
+    node: NodeId,
+    version: StateVersion,
+    first_attempt: oneshot::Sender<()>,
+) {
+    let mut first_attempt = Some(first_attempt);
+    loop {
+        let cluster = cluster.clone();
+        let task = tokio::task::spawn_blocking(move || cluster.store_first_commit(node, version));
+        let Ok(Err(error)) = task.await else { return };
+        if first_attempt.take().is_some() {
+            tracing::warn!(%error, "cannot record the first commit; repeating the write");
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+}
 
 pub(crate) struct FirstCommit {
     cluster: Cluster,
@@ -23,18 +45,14 @@ pub(crate) struct FirstCommit {
 }
 
 impl FirstCommit {
-    /// Reads the record of `node`. An unusable record counts as absent, and is written again.
-    pub(crate) fn load_record(cluster: &Cluster, node: NodeId) -> Self {
-        let stored_version = cluster.read_first_commit(node).unwrap_or_else(|error| {
-            tracing::warn!(%error, "ignoring the record of the first commit");
-            None
-        });
-        Self {
+    /// Reads the record of `node`. It fails if the record exists but is unusable.
+    pub(crate) fn load_record(cluster: &Cluster, node: NodeId) -> Result<Self, ConfigError> {
+        Ok(Self {
             cluster: cluster.clone(),
             node,
-            stored_version,
+            stored_version: cluster.read_first_commit(node)?,
             write: OnceLock::new(),
-        }
+        })
     }
 
     /// Starts to store the committed `version`, if it is the first one above the base.
@@ -46,19 +64,16 @@ impl FirstCommit {
         }
         self.write.get_or_init(|| {
             let (cluster, node) = (self.cluster.clone(), self.node);
-            let task = tokio::task::spawn_blocking(move || {
-                if let Err(error) = cluster.store_first_commit(node, version) {
-                    tracing::warn!(%error, "cannot record the first commit");
-                }
-            });
-            tokio::time::timeout(WRITE_TIMEOUT, task)
+            let (first_attempt, first_attempt_end) = oneshot::channel();
+            tokio::spawn(store_record(cluster, node, version, first_attempt));
+            tokio::time::timeout(WRITE_TIMEOUT, first_attempt_end)
                 .map(drop)
                 .boxed()
                 .shared()
         });
     }
 
-    /// Waits until a write from [`Self::start_write`] has ended or timed out.
+    /// Waits until the first write from [`Self::start_write`] has ended or timed out.
     pub(crate) async fn wait_for_write(&self) {
         if let Some(write) = self.write.get() {
             write.clone().await;

@@ -300,7 +300,7 @@ impl Node {
             run_scheduler: (settings.coordinator.is_forwarding_enabled).then(Default::default),
             sequencer: Default::default(),
             coordinators: Default::default(),
-            first_commit: FirstCommit::load_record(cluster, node),
+            first_commit: FirstCommit::load_record(cluster, node)?,
             faults: options.faults,
             readiness,
             stop_sender,

@@ -498,15 +498,25 @@ fn stored_divergence_stops_commits_and_the_height_below_it_can_be_exported() {
     });
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     fs::remove_dir_all(fixture.cluster.get_data_directory(STATE_NODE)).unwrap();
-    fixture.supervisor.start_nodes(fixture.list_nodes()).unwrap();
+    fixture
+        .supervisor
+        .start_nodes(fixture.list_nodes())
+        .unwrap();
     let mut submit = fixture.create_submit(&encode_block_file(&fixture.vector.blocks));
     let output = assert_refused(&mut submit, "height 4: two outputs differ");
     assert!(parse_lines(&output.stdout).len() <= 4);
     wait_until("the refilled replica has the divergence", || {
-        (fixture.cluster.get_data_directory(STATE_NODE).join("divergence")).exists()
+        (fixture
+            .cluster
+            .get_data_directory(STATE_NODE)
+            .join("divergence"))
+        .exists()
     });
     wait_until("a leader answers for the undisputed blocks", || {
-        let output = fixture.create_command("receipts --height 3").output().unwrap();
+        let output = fixture
+            .create_command("receipts --height 3")
+            .output()
+            .unwrap();
         output.status.success()
     });
     let exported = ExportedFile::export_with(&fixture, "--height 3");

@@ -143,3 +143,32 @@ fn older_copy_over_the_files_of_a_restarted_replica_loses_no_block() {
     fixture.start_all_nodes();
     fixture.assert_height(6);
 }
+
+#[test]
+fn failed_write_of_the_first_commit_is_repeated_and_a_failed_read_prevents_the_start() {
+    let (node, mut fixture) = (NodeId::Coordinator(0), Fixture::create("tiny", REPLICATED));
+    fixture.start_all_nodes();
+    let path = fixture.get_data_path(node, "first_commit.toml");
+    // A directory can be neither replaced by a file nor read as one.
+    fs::create_dir(&path).unwrap();
+    fixture.submit_prefix(3);
+    let log_path = fixture.supervisor.get_log_path(node).unwrap();
+    wait_until("the write has failed", || {
+        (fs::read_to_string(&log_path).unwrap()).contains("cannot record the first commit")
+    });
+    fs::remove_dir(&path).unwrap();
+    wait_until("the record is stored", || path.is_file());
+
+    fixture.supervisor.kill_node(node).unwrap();
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    fixture.supervisor.start_node(node).unwrap();
+    wait_until("the coordinator has exited", || {
+        !fixture.supervisor.collect_exits().unwrap().is_empty()
+    });
+    let log = fs::read_to_string(&log_path).unwrap();
+    assert!(
+        log.lines().last().unwrap().contains("first_commit.toml"),
+        "{log}"
+    );
+}
