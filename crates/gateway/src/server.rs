@@ -53,7 +53,7 @@ pub enum GatewayError {
     Rules(#[from] kiroa_ledger::UnsupportedRules),
     /// The index cannot be read or written.
     #[error("cannot use the index: {0}")]
-    Index(#[from] IndexError),
+    Index(IndexError),
     /// The state of height 0 is needed, and cannot be read or is of another chain.
     #[error("cannot build the index from {path}: {cause}")]
     Genesis {
@@ -80,6 +80,13 @@ pub enum GatewayError {
     /// The cluster refused a call for good.
     #[error(transparent)]
     Cluster(#[from] ClientError),
+}
+
+/// A derived conversion would make `cause` the source, and reports would show it twice.
+impl From<IndexError> for GatewayError {
+    fn from(cause: IndexError) -> Self {
+        Self::Index(cause)
+    }
 }
 
 /// What the handlers share.
@@ -118,6 +125,11 @@ impl Gateway {
         let mut heights = self.heights.received.subscribe();
         let received = heights.wait_for(|&it| it > height).await;
         *received.expect("`self` holds the sender")
+    }
+
+    /// Names the block file in a failure to read it.
+    fn report_block_file(&self, cause: io::Error) -> HttpError {
+        io::Error::other(format!("cannot use {}: {cause}", self.block_path.display())).into()
     }
 
     /// Runs `read`, which may wait for the disk, outside the threads that serve connections.

@@ -35,7 +35,8 @@ async fn build_tree(
     let rules = runtime.rules.compute_digest(&runtime.name, height);
     let read_tree = move |gateway: &Gateway| {
         let result = gateway.index.read_result(height)?;
-        let block = result.read_block(&File::open(&gateway.block_path)?)?;
+        let block = File::open(&gateway.block_path).and_then(|file| result.read_block(&file));
+        let block = block.map_err(|cause| gateway.report_block_file(cause))?;
         Ok(ReceiptTree::new(
             &block,
             &result.statuses,

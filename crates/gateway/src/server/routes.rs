@@ -272,12 +272,15 @@ fn read_history(
     receipts: &[Receipt],
     height: u64,
 ) -> Result<Vec<HistoryEntry>, HttpError> {
-    let block_file = File::open(&gateway.block_path)?;
-    let report_damage = || HttpError::from(io::Error::other("the block file is damaged"));
+    let report_cause = |cause| gateway.report_block_file(cause);
+    let report_damage = || report_cause(io::Error::other("the block file is damaged"));
+    let block_file = File::open(&gateway.block_path).map_err(report_cause)?;
     let (mut entries, mut transactions) = (Vec::new(), Vec::new());
     for receipt in receipts {
         let mut bytes = vec![0; receipt.byte_count as usize];
-        block_file.read_exact_at(&mut bytes, receipt.file_offset)?;
+        block_file
+            .read_exact_at(&mut bytes, receipt.file_offset)
+            .map_err(report_cause)?;
         // The block file has no checksums, but only the right body has an id with this receipt.
         let id = Envelope::parse(&bytes)
             .ok_or_else(report_damage)?

@@ -3,13 +3,14 @@
 use std::{
     collections::HashMap,
     fs,
+    os::unix::fs::FileExt,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
-use kiroa_gateway::{GatewayClient, TransactionReport, TransactionState::Committed};
+use kiroa_gateway::{GatewayClient, PageQuery, TransactionReport, TransactionState::Committed};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
 use rustix::process::Signal;
@@ -200,4 +201,35 @@ async fn devnet_whose_log_lacks_a_committed_block_does_not_start() {
     fs::remove_file(devnet.get_path("blocks.bin")).unwrap();
     // The sequencer or the gateway fails first.
     assert_refused(&mut devnet.create_command(), "blocks.bin");
+}
+
+#[tokio::test]
+async fn history_and_proof_name_a_block_file_with_a_flipped_bit() {
+    let (devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let payment = wallets.sign_payment(0, 1, 0, 5);
+    let id = devnet.commit_one(&payment).await.id;
+    let path = devnet.get_path("blocks.bin");
+    let bytes = fs::read(&path).unwrap();
+    let start = bytes.windows(payment.len()).position(|it| it == payment);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    // In the body, and in the signature.
+    for index in [20, payment.len() - 20] {
+        let offset = (start.unwrap() + index) as u64;
+        file.write_all_at(&[payment[index] ^ 1], offset).unwrap();
+        let (limit, cursor) = (None, None);
+        let page = devnet
+            .client
+            .list_history(wallets.get_address(0), PageQuery { limit, cursor });
+        let errors = [
+            page.await.unwrap_err(),
+            devnet.client.get_proof(&id).await.unwrap_err(),
+        ];
+        for message in errors.map(|it| it.to_string()) {
+            assert!(
+                message.contains("storage_failure: cannot use network/blocks.bin"),
+                "{message}"
+            );
+        }
+        file.write_all_at(&[payment[index]], offset).unwrap();
+    }
 }
