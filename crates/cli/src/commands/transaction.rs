@@ -146,3 +146,34 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     );
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use kiroa_ledger::{Operation, SigningKey, TransactionBody};
+
+    use super::*;
+
+    fn sign_burn((seed, nonce): (u8, u64)) -> Vec<u8> {
+        let key = SigningKey::from_seed([seed; 32]);
+        let body = TransactionBody {
+            chain_id: 1,
+            lane: 0,
+            asset: 0,
+            nonce,
+            expiry_height: u64::MAX,
+            fee: 1,
+            sender: key.address(),
+            fee_payer: None,
+            memo: &[],
+            operation: Operation::Burn(1),
+        };
+        body.sign(&[&key])
+    }
+
+    #[test]
+    fn each_lane_is_submitted_by_nonce_at_its_own_positions() {
+        let mut transactions = Vec::from([(1, 2), (2, 7), (1, 1), (2, 8), (1, 0)].map(sign_burn));
+        transactions.insert(1, b"malformed".to_vec());
+        assert_eq!(order_by_nonce(&transactions), [5, 1, 2, 3, 4, 0]);
+    }
+}

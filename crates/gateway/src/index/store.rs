@@ -106,27 +106,22 @@ fn open_database(path: &Path, memtable_bytes: u64) -> fjall::Result<(Database, K
     Ok((database, entries))
 }
 
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
-    match result {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
-/// Replaces whatever is at `path` with an empty database. `fjall` cannot open a database whose
-/// creation or removal was interrupted, so both happen under another name.
-fn create_database(path: &Path, memtable_bytes: u64) -> fjall::Result<()> {
-    let temporary_path = path.with_extension("tmp");
-    let sync_parent = || File::open(path.with_file_name("."))?.sync_all();
-    ignore_missing(fs::remove_dir_all(&temporary_path))?;
-    if path.try_exists()? {
-        fs::rename(path, &temporary_path)?;
-        sync_parent()?;
-        fs::remove_dir_all(&temporary_path)?;
+/// Removes whatever is at `path`. It is renamed first, so that an interruption leaves all or none.
+fn remove_database(path: &Path) -> io::Result<()> {
+    let removed_path = path.with_extension("removed");
+    if removed_path.try_exists()? {
+        fs::remove_dir_all(&removed_path)?;
     }
-    drop(open_database(&temporary_path, memtable_bytes)?);
-    fs::rename(&temporary_path, path)?;
-    Ok(sync_parent()?)
+    if path.try_exists()? {
+        fs::rename(path, &removed_path)?;
+        sync_parent(path)?;
+        fs::remove_dir_all(&removed_path)?;
+    }
+    Ok(())
 }
 
 /// Returns whether the database at `path` has a keyspace besides number 0, which is `fjall`'s own.
@@ -142,11 +137,14 @@ fn has_keyspace(path: &Path) -> io::Result<bool> {
 
 impl Store {
     pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
-        let open = || {
+        let open = || -> fjall::Result<_> {
+            // `fjall` cannot open a database whose creation was interrupted before its keyspace.
             if !has_keyspace(path)? {
-                create_database(path, memtable_bytes)?;
+                remove_database(path)?;
             }
-            open_database(path, memtable_bytes)
+            let opened = open_database(path, memtable_bytes)?;
+            sync_parent(path)?;
+            Ok(opened)
         };
         let (database, entries) = open().map_err(|it| IndexError::from_database(path, it))?;
         Ok(Self {
@@ -169,8 +167,7 @@ impl Store {
         }
         let path = self.path.clone();
         drop(self);
-        create_database(&path, memtable_bytes)
-            .map_err(|it| IndexError::from_database(&path, it))?;
+        remove_database(&path).map_err(|it| IndexError::from_database(&path, it))?;
         Self::open(&path, memtable_bytes)
     }
 
@@ -276,7 +273,7 @@ mod tests {
 
     #[test]
     fn store_opens_after_an_interrupted_creation() {
-        for name in ["store", "store.tmp"] {
+        for name in ["store", "store.removed"] {
             let directory = tempfile::tempdir().unwrap();
             fs::create_dir_all(directory.path().join(name).join("keyspaces")).unwrap();
             fs::write(directory.path().join(name).join("0.jnl"), []).unwrap();
