@@ -9,4 +9,5 @@
 | `--version` printed `rules 1` | It printed the default schedule. | It prints the latest version. | `version_shows_the_latest_rules` |
 
 - **Rejected.** Submitting the whole file before waiting: a payment could overtake the one that funds it, and a file can exceed the mempool's nonce distance.
+- **Changed test.** `status_shows_the_versions_of_every_node_that_answers` expected a node's `rules` to equal that of `--version`. It now expects the chain's schedule, `1`.
 - **Cost.** None. `submit` still waits for each request of 90 transactions.

@@ -30,7 +30,8 @@ fn status_shows_the_versions_of_every_node_that_answers() {
         nodes = fixture.get_status()["nodes"].take();
         !nodes[0]["versions"].is_null()
     });
-    for (name, version) in &versions[1..] {
+    // A node shows its chain's schedule, and `--version` the latest rules of the build.
+    for (name, version) in versions[1..5].iter().chain(&[("rules", "1")]) {
         assert!(text.contains(&format!("{name} {version}, ")), "{text}");
         assert_eq!(nodes[0]["versions"][name], *version);
     }
