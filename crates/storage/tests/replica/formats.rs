@@ -1,4 +1,4 @@
-//! The stored formats match the files in `tests/fixtures/directory-v4`, and the earlier ones open.
+//! The stored formats match the files in `tests/fixtures/directory-v5`, and the earlier ones open.
 //!
 //! After a deliberate change of format, add a new version's fixture instead of replacing this one.
 
@@ -51,7 +51,19 @@ fn written_files_equal_the_fixture() {
         create_build_entry(),
     ];
     replica.0.storage.append(&entries, true).unwrap();
-    assert!(disk.export_files() == read_fixture(4));
+    assert!(disk.export_files() == read_fixture(5));
+}
+
+#[test]
+fn directory_keeps_format_4_while_the_cluster_uses_protocol_6() {
+    let disk = MemoryDisk::new();
+    disk.replace_files(read_fixture(4));
+    let config = ReplicaConfig {
+        protocol_version: 6,
+        ..ReplicaConfig::new(CHAIN.identity, 3, Default::default())
+    };
+    open(share_disk(&disk), &config, &Options::for_tests(), None).unwrap();
+    assert_eq!(disk.export_files()["identity"], read_fixture(4)["identity"]);
 }
 
 #[test]
@@ -61,6 +73,7 @@ fn fixture_of_each_version_is_recovered_with_its_builds() {
         (2, vec![BuildId(7), BuildId(8)]),
         (3, vec![BuildId(7), BuildId(8)]),
         (4, vec![BuildId(7), BuildId(8)]),
+        (5, vec![BuildId(7), BuildId(8)]),
     ] {
         let disk = MemoryDisk::new();
         disk.replace_files(read_fixture(version));
@@ -95,7 +108,7 @@ fn directory_of_version_1_is_upgraded_and_its_log_continues() {
     let disk = MemoryDisk::new();
     disk.replace_files(read_fixture(1));
     let storage = recover_disk(&disk).storage;
-    assert_eq!(disk.export_files()["identity"], read_fixture(4)["identity"]);
+    assert_eq!(disk.export_files()["identity"], read_fixture(5)["identity"]);
     storage
         .append(&[create_build_entry(), create_block_entry(4)], true)
         .unwrap();
@@ -114,7 +127,7 @@ fn directory_of_version_1_is_upgraded_and_its_log_continues() {
 
 #[test]
 fn earlier_directory_is_upgraded_through_a_power_loss_at_every_operation_and_continues() {
-    for version in 1..=3 {
+    for version in 1..=4 {
         for operation_count in 0.. {
             let disk = MemoryDisk::new();
             disk.replace_files(read_fixture(version));
@@ -130,7 +143,7 @@ fn earlier_directory_is_upgraded_through_a_power_loss_at_every_operation_and_con
             let replica = Replica(recover_disk(&disk));
             // An earlier release must refuse the directory before it would read a new frame.
             if replica.0.promised_epoch == 5 {
-                assert_eq!((files["identity"][8], files["manifest"][8]), (4, 3));
+                assert_eq!((files["identity"][8], files["manifest"][8]), (5, 3));
             }
             assert_eq!(replica.0.record, Some(create_record(3)));
             assert_eq!((replica.get_height(), replica.0.uncommitted.len()), (2, 1));
@@ -185,16 +198,16 @@ fn upgrade_removes_the_files_of_moves_unless_a_link_names_a_missing_block() {
 
 #[test]
 fn later_format_version_is_refused_and_is_not_damage() {
-    let mut files = read_fixture(4);
+    let mut files = read_fixture(5);
     let identity = files.get_mut("identity").unwrap();
-    identity[8] = 5;
+    identity[8] = 6;
     identity.truncate(identity.len() - 4);
     identity.extend(crc32fast::hash(identity).to_le_bytes());
     let disk = MemoryDisk::new();
     disk.replace_files(files);
     let error = open_disk(&disk).unwrap_err();
     assert!(
-        matches!(error, StorageError::UnsupportedVersion { found: 5, .. }),
+        matches!(error, StorageError::UnsupportedVersion { found: 6, .. }),
         "{error}"
     );
 }

@@ -24,9 +24,9 @@ const BLOCKS_PER_STEP: usize = 30;
 const STEP_COUNT: usize = 10;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(30);
 
-/// Returns the program of the next protocol version.
-fn get_next_program() -> PathBuf {
-    let path = env::var_os("KIROA_NEXT_PROGRAM").expect("KIROA_NEXT_PROGRAM is set, as by .ci/run");
+/// Returns the program that the environment `variable` names.
+fn get_program(variable: &str) -> PathBuf {
+    let path = env::var_os(variable).unwrap_or_else(|| panic!("set {variable}, as .ci/run does"));
     fs::canonicalize(path).unwrap()
 }
 
@@ -102,7 +102,7 @@ fn read_directory_version(fixture: &Fixture, node: NodeId) -> u8 {
     fs::read(fixture.cluster.get_data_directory(node).join("identity")).unwrap()[8]
 }
 
-/// A cluster whose nodes run this build, under the fixture's supervisor, or the next one.
+/// A cluster whose nodes run the old build, under the fixture's supervisor, or the next one.
 struct MixedCluster {
     next_supervisor: Supervisor,
     fixture: Fixture,
@@ -167,31 +167,53 @@ impl MixedCluster {
 #[test]
 #[ignore = "needs a build with the feature next-protocol, which .ci/run makes"]
 fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_finalized() {
-    let (next_program, vector_directory) = (get_next_program(), TempDir::new().unwrap());
+    check_upgrade(
+        PROGRAM.as_ref(),
+        &get_program("KIROA_NEXT_PROGRAM"),
+        PROTOCOL_VERSION,
+    );
+}
+
+#[test]
+#[ignore = "needs the program of the last release, which .ci/run builds"]
+fn last_release_upgrades_one_host_at_a_time_and_each_host_can_go_back() {
+    check_upgrade(
+        &get_program("KIROA_PREVIOUS_PROGRAM"),
+        PROGRAM.as_ref(),
+        PROTOCOL_VERSION - 1,
+    );
+}
+
+/// Upgrades a cluster of `old_program` and `old_protocol` under the load of that program's client.
+fn check_upgrade(old_program: &Path, next_program: &Path, old_protocol: u16) {
+    let (next_protocol, vector_directory) = (old_protocol + 1, TempDir::new().unwrap());
+    let old_format = kiroa_types::get_directory_version(old_protocol) as u8;
     let vector = generate_vector(vector_directory.path());
     let layout =
         format!("--shards {HOST_COUNT} --partitions 2 --replicas {HOST_COUNT} --coordinators 2");
-    let mut fixture = Fixture::create_with_genesis(
-        vector,
-        &vector_directory.path().join("genesis.json"),
-        &layout,
-    );
-    fixture.start_all_nodes();
+    let mut init = Command::new(old_program);
+    (init.args(["init", "--genesis"])).arg(vector_directory.path().join("genesis.json"));
+    let mut fixture = Fixture::create_with_command(vector, init, &layout);
     let directory = fixture.cluster.directory.clone();
+    fixture.supervisor = create_supervisor(&fixture, old_program, &directory).with_process_groups();
+    fixture.start_all_nodes();
     let [admin_directory, stale_directory] =
         ["admin", "stale"].map(|it| copy_directory(&fixture, it));
     let create_finalize = |arguments: &str| {
         create_program_command(
-            &next_program,
+            next_program,
             &format!("cluster finalize-upgrade {arguments}"),
             &admin_directory,
         )
     };
-    let mut submit =
-        PipedSubmit::start(fixture.create_command("submit --json --timeout 120s --blocks -"));
-    let mut stale_supervisor = create_supervisor(&fixture, PROGRAM.as_ref(), &stale_directory);
+    let mut submit = PipedSubmit::start(create_program_command(
+        old_program,
+        "submit --json --timeout 120s --blocks -",
+        &directory,
+    ));
+    let mut stale_supervisor = create_supervisor(&fixture, old_program, &stale_directory);
     let mut cluster = MixedCluster {
-        next_supervisor: create_supervisor(&fixture, &next_program, &directory),
+        next_supervisor: create_supervisor(&fixture, next_program, &directory),
         fixture,
     };
     let (mut height, replica) = (
@@ -218,20 +240,27 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
     wait_until("the finalization names an old node", || {
         let output = create_finalize("--timeout 0s").output().unwrap();
         assert!(!output.status.success());
-        String::from_utf8_lossy(&output.stderr).contains("state-0-1 runs a build of protocol 7")
+        String::from_utf8_lossy(&output.stderr).contains(&format!(
+            "state-0-1 runs a build of protocol {old_protocol}"
+        ))
     });
     cluster.run_under_load(&mut submit, &mut height, |it| it.restart_host(1, true));
-    assert_eq!(read_directory_version(&cluster.fixture, replica), 5);
+    assert_eq!(
+        read_directory_version(&cluster.fixture, replica),
+        old_format
+    );
     wait_until("the status shows the unfinished upgrade", || {
-        let output = cluster.fixture.create_command("status").output().unwrap();
-        String::from_utf8_lossy(&output.stdout)
-            .contains("using protocol 7 until the upgrade is finalized")
+        let mut status = create_program_command(next_program, "status", &directory);
+        let output = status.output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains(&format!(
+            "using protocol {old_protocol} until the upgrade is finalized"
+        ))
     });
 
     // A shard goes back after the finalization, before any host has it.
     assert_eq!(
         run_successfully(&mut create_finalize("--timeout 120s")),
-        b"protocol 8\n"
+        format!("protocol {next_protocol}\n").as_bytes()
     );
     let shard = NodeId::Shard(2);
     cluster.next_supervisor.stop_nodes([shard]).unwrap();
@@ -248,7 +277,7 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
     wait_until("the old shard is refused", || {
         let log = fs::read_to_string(stale_supervisor.get_log_path(shard).unwrap()).unwrap();
         log.contains(
-            "the peer uses protocol 8 and reads 6 to 8, but this node uses 7 and reads 6 to 7",
+            &format!("the peer uses protocol {next_protocol} and reads 6 to {next_protocol}, but this node uses {old_protocol} and reads 6 to {old_protocol}"),
         )
     });
     stale_supervisor.kill_node(shard).unwrap();
@@ -260,7 +289,10 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
     );
 
     cluster.run_under_load(&mut submit, &mut height, |it| it.restart_host(0, true));
-    assert_eq!(read_directory_version(&cluster.fixture, replica), 6);
+    assert_eq!(
+        read_directory_version(&cluster.fixture, replica),
+        old_format + 1
+    );
     cluster.run_under_load(&mut submit, &mut height, |it| {
         it.next_supervisor.stop_nodes([replica]).unwrap();
         fs::remove_dir_all(stale_directory.join("data")).unwrap();
@@ -268,19 +300,19 @@ fn two_builds_commit_together_and_each_host_can_go_back_until_the_upgrade_is_fin
         for (directory, cause) in [
             (
                 &directory,
-                "cluster.toml has protocol 8, but this build supports 6 to 7",
+                format!("cluster.toml has protocol {next_protocol}, but this build supports 6 to {old_protocol}"),
             ),
             (
                 &stale_directory,
-                "has format version 6, but this build reads version 5",
+                format!("has format version {}, but this build reads version {old_format}", old_format + 1),
             ),
         ] {
             let mut command = create_program_command(
-                PROGRAM.as_ref(),
+                old_program,
                 &format!("node --name {replica}"),
                 directory,
             );
-            let output = assert_refused(&mut command, cause);
+            let output = assert_refused(&mut command, &cause);
             assert_eq!(output.status.code(), Some(STARTUP_EXIT_CODE.into()));
         }
         it.next_supervisor.start_node(replica).unwrap();

@@ -8,7 +8,7 @@ use kiroa_storage::{MemoryDisk, Opened, ReplicaConfig};
 use super::*;
 use crate::fixture::{Vector, create_command, encode_block_file, run_successfully};
 
-const RELEASES: [&str; 3] = ["adf248b", "d1c0908", "3e42cad"];
+const RELEASES: [&str; 4] = ["adf248b", "d1c0908", "3e42cad", "71430b70"];
 const LAYOUT: &str = "--shards 1 --partitions 2 --replicas 1";
 const STORED_HEIGHT: usize = 5;
 
@@ -146,6 +146,11 @@ fn cluster_of_3e42cad_continues_after_a_power_loss_at_each_write_of_the_migratio
 }
 
 #[test]
+fn cluster_of_71430b70_continues_after_a_power_loss_at_each_write_of_the_migration() {
+    assert_migration_survives_power_losses("71430b70", "used", LAYOUT);
+}
+
+#[test]
 fn replicas_of_3e42cad_continue_after_a_power_loss_at_each_write_of_the_migration() {
     assert_migration_survives_power_losses("3e42cad", "replicated", REPLICATED);
 }
@@ -173,7 +178,7 @@ fn new_cluster_is_refused_over_the_data_directory_of_each_release() {
 /// The checkpoints of 0.1.0 have height 2, and only that release logged block 2 without its old values.
 #[test]
 fn every_height_that_the_files_of_a_release_determine_is_exported() {
-    for (release, lowest_height) in RELEASES.into_iter().zip([2, 1, 1]) {
+    for (release, lowest_height) in RELEASES.into_iter().zip([2, 1, 1, 1]) {
         let mut fixture = Fixture::create("tiny", LAYOUT);
         fixture.adopt_stored_cluster(&get_release_path(release, "used"));
         fixture.start_all_nodes();
