@@ -34,7 +34,13 @@ pub(crate) fn get_parent(path: &Path) -> &Path {
 impl NewFile {
     /// Creates an empty file on the file system of `path`, whose directory must exist.
     pub fn create(path: &Path) -> io::Result<Self> {
-        let (directory, flags) = (get_parent(path), OFlags::TMPFILE | OFlags::RDWR);
+        Self::create_in(get_parent(path), path)
+    }
+
+    /// Creates an empty file in `directory`. That of `path` must be on the same file system, and need
+    /// exist only for [`Self::finish`].
+    pub(crate) fn create_in(directory: &Path, path: &Path) -> io::Result<Self> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR;
         let mode = Mode::from_raw_mode(FILE_MODE);
         let (file, temporary_path) =
             match rustix::fs::open(directory, flags | OFlags::CLOEXEC, mode) {

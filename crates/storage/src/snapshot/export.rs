@@ -76,14 +76,20 @@ impl Export<'_> {
         partitions: &[u16],
         job_count: usize,
     ) -> Result<Header, SnapshotError> {
-        kiroa_types::create_durable_directory(self.path).map_err(wrap_io("create", self.path))?;
-        let create_writer =
-            |&partition: &u16| SnapshotWriter::create(&get_partition_path(self.path, partition));
+        // The directory appears with its files, so that an interruption leaves nothing.
+        let existing_directory = self.path.ancestors().find(|it| it.exists());
+        let existing_directory = existing_directory.unwrap_or(Path::new("."));
+        let create_writer = |&partition: &u16| {
+            SnapshotWriter::create_in(
+                existing_directory,
+                &get_partition_path(self.path, partition),
+            )
+        };
         let mut writers: Vec<_> = partitions
             .iter()
             .map(create_writer)
             .collect::<Result<_, _>>()?;
-        let (header, mut spools) = self.download(partitions, self.path)?;
+        let (header, mut spools) = self.download(partitions, existing_directory)?;
         let mut computed_roots = Vec::new();
         for writers in writers.chunks_mut(job_count) {
             (self.report_progress)(
@@ -104,6 +110,7 @@ impl Export<'_> {
         let metadata =
             self.build_metadata(header, partitions[0], roots.collect::<Result<_, _>>()?)?;
         check_root(&header, &metadata.partition_roots)?;
+        kiroa_types::create_durable_directory(self.path).map_err(wrap_io("create", self.path))?;
         (writers.into_par_iter().zip(partitions))
             .try_for_each(|(writer, &partition)| writer.finish(metadata.clone(), partition))?;
         Ok(header)

@@ -14,6 +14,7 @@ use crate::{
     Disk, NewFile,
     directory::{Directory, NamedFile},
     error::Result,
+    new_file::get_parent,
     sealed::seal_value,
 };
 
@@ -46,10 +47,15 @@ pub fn write_base_snapshot(disk: Arc<dyn Disk>, header: Header, records: &[u8]) 
 impl SnapshotWriter {
     /// The file gets the name `path` only when it is complete, and never replaces another.
     pub(super) fn create(path: &Path) -> Result<Self, SnapshotError> {
+        Self::create_in(get_parent(path), path)
+    }
+
+    /// Like [`Self::create`], with the `directory` of [`NewFile::create_in`].
+    pub(super) fn create_in(directory: &Path, path: &Path) -> Result<Self, SnapshotError> {
         if path.exists() {
             return Err(SnapshotError::AlreadyExists(path.to_owned()));
         }
-        let new_file = NewFile::create(path).map_err(wrap_io("create", path))?;
+        let new_file = NewFile::create_in(directory, path).map_err(wrap_io("create", path))?;
         let file = new_file.file.try_clone().map_err(wrap_io("create", path))?;
         Ok(Self::new(NamedFile::new(path, file), Some(new_file))?)
     }
