@@ -10,14 +10,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kiroa_client::{BlockResult, ChainSubmission, Client};
 use kiroa_harness::{
     BlockLine, BlockRecord, LoadArguments, ShareArguments, create_progress_bar, drive_load,
     read_ahead, run_blocking, run_interruptible,
 };
-use kiroa_types::{Hash, StateVersion};
+use kiroa_types::{Block, Hash, StateVersion};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -26,7 +26,7 @@ use self::{
         Source, check_new_blocks, derive_skipped_version, derive_version, find_block_hash,
         inspect_files,
     },
-    target::TargetArguments,
+    target::{TargetArguments, has_version_2_transaction},
 };
 
 /// Bring a cluster up to date from block files, as fast as it commits.
@@ -101,6 +101,7 @@ async fn check_chain(
     sources: Vec<Source>,
     committed: StateVersion,
     trusted_lineage: Option<Hash>,
+    is_version_1_assumed: bool,
 ) -> Result<(Vec<Source>, RangeInclusive<u64>)> {
     for source in &sources {
         check_skipped_blocks(client, source, committed.height).await?;
@@ -108,7 +109,13 @@ async fn check_chain(
     let base = client.cluster().config.base;
     run_blocking(move || {
         check_new_blocks(&sources, base.version.height, committed.height)?;
-        let StateVersion { height, lineage } = derive_version(&sources, committed, trusted_lineage)?;
+        let mut version_2_height = None;
+        let inspect_block = |block: &Block| {
+            if is_version_1_assumed && version_2_height.is_none() && has_version_2_transaction(block) {
+                version_2_height = Some(block.context().height);
+            }
+        };
+        let StateVersion { height, lineage } = derive_version(&sources, committed, trusted_lineage, inspect_block)?;
         let Some(trusted) = trusted_lineage else {
             // Files of two chains can be equal in any number of blocks, so no overlap is a proof.
             ensure!(
@@ -124,6 +131,11 @@ async fn check_chain(
             "no height from {} to {height} has the trusted lineage {trusted}: the files or the cluster belong to another chain, or that lineage is of another height",
             committed.height
         );
+        if let Some(height) = version_2_height {
+            bail!(
+                "the block of height {height} has a transaction of rules 2, but this cluster has scheduled only rules 1, so its roots may differ from the chain's. Correct its schedule, or pass --header with the output of `kiroa status --json` for a cluster that you trust, which confirms the rules"
+            );
+        }
         Ok((sources, committed.height + 1..=height))
     })
     .await
@@ -177,9 +189,15 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let committed = client.get_committed_header().await?;
-    target.check_rules(&client).await?;
-    let (sources, heights) =
-        check_chain(&client, sources, committed.version, target.lineage).await?;
+    let is_version_1_assumed = target.check_rules(&client).await?;
+    let (sources, heights) = check_chain(
+        &client,
+        sources,
+        committed.version,
+        target.lineage,
+        is_version_1_assumed,
+    )
+    .await?;
     let last_height = *heights.end();
     let style = ProgressStyle::with_template("{msg:22} {wide_bar} {bytes}/{total_bytes} {eta:>4}")?;
     let byte_count = sources.iter().map(|source| source.byte_count).sum();

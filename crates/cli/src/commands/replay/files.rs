@@ -122,11 +122,12 @@ pub(super) fn check_new_blocks(
 }
 
 /// Returns the version that the blocks above `committed` lead to: the one with `final_lineage`, or
-/// else the last. `sources` must have passed [`check_new_blocks`].
+/// else the last. `inspect_block` gets each of them. `sources` must have passed [`check_new_blocks`].
 pub(super) fn derive_version(
     sources: &[Source],
     committed: StateVersion,
     final_lineage: Option<Hash>,
+    mut inspect_block: impl FnMut(&Block),
 ) -> Result<StateVersion> {
     let version = Cell::new(committed);
     let is_selected =
@@ -136,6 +137,7 @@ pub(super) fn derive_version(
     let progress = create_progress_bar("hashing blocks", block_count);
     for source in sources {
         source.visit_blocks(is_selected, |block, _| {
+            inspect_block(&block);
             version.set(version.get().derive_child(&block.compute_hash()));
             progress.inc(1);
             Ok(())

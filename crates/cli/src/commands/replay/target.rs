@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kiroa_client::Client;
-use kiroa_types::{Hash, RulesDigest};
+use kiroa_ledger::{Ledger, Transaction};
+use kiroa_types::{Block, Hash, Rules, RulesDigest, Runtime};
 
 use crate::commands::snapshot::Summary;
 
@@ -62,13 +63,21 @@ impl TargetArguments {
     }
 }
 
+/// Returns whether `block` has a transaction of rules 2. A chain of rules 1 may commit that as
+/// malformed, but it suggests that the chain has scheduled rules 2.
+pub(super) fn has_version_2_transaction(block: &Block) -> bool {
+    let mut transactions = block.iter_transactions().filter_map(Transaction::parse);
+    transactions.any(|it| it.needs_version_2())
+}
+
 impl Target {
-    /// Fails if the cluster would execute a block under other rules than the header file's.
-    pub(super) async fn check_rules(&self, client: &Client) -> Result<()> {
-        let Some((height, trusted)) = self.rules else {
-            return Ok(());
-        };
+    /// Fails if the cluster would execute a block under other rules than the header file's. Returns
+    /// whether it has the ledger's rules 1 at every height, and no header file confirms that.
+    pub(super) async fn check_rules(&self, client: &Client) -> Result<bool> {
         let runtime = client.get_runtime().await?;
+        let Some((height, trusted)) = self.rules else {
+            return Ok(runtime.name == Ledger.name() && runtime.rules == Rules::default());
+        };
         let own = runtime.rules.compute_digest(&runtime.name, height);
         ensure!(
             own == trusted,
@@ -80,6 +89,6 @@ impl Target {
             own.version,
             own.hash
         );
-        Ok(())
+        Ok(false)
     }
 }
