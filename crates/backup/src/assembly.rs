@@ -5,9 +5,7 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive, path::Path};
 
-use kiroa_storage::{
-    Progress, RangeRecords, Snapshot, SnapshotError, StagedSnapshot, StorageError,
-};
+use kiroa_storage::{Progress, Snapshot, SnapshotError, StagedSnapshot, StorageError};
 use kiroa_trie::fold_roots;
 use kiroa_types::{Hash, SubtreeRoot};
 use tokio::runtime::Handle;
@@ -15,10 +13,11 @@ use tokio::runtime::Handle;
 use crate::{
     BackupError, Location, Source, Target,
     catalog::separate_damage,
+    cursor::SegmentCursor,
     error::Result,
     log::KEY_BYTE_COUNT,
     log_cache::{LogCache, create_local_store},
-    source::{Supplier, compute_header_hash},
+    source::compute_header_hash,
     store::Store,
 };
 
@@ -59,46 +58,6 @@ impl Selector {
             _ => return Ok(target),
         };
         Err(BackupError::Invalid(reason))
-    }
-}
-
-/// Reads a supplier's segments in key order, divided as a [`StagedSnapshot`] needs them.
-struct SegmentCursor<'a> {
-    supplier: Supplier<'a>,
-    /// An index of the assembly's sources and log caches.
-    source_index: usize,
-    queue: VecDeque<RangeRecords>,
-}
-
-impl SegmentCursor<'_> {
-    /// Returns the segment that begins at `prefix`.
-    fn take_segment(&mut self, prefix: u64) -> Result<RangeRecords> {
-        if self.queue.front().is_none_or(|it| it.range.first != prefix) {
-            self.queue.clear();
-            for segment in self.supplier.fetch_segments(prefix)? {
-                if segment.range.is_valid() {
-                    self.queue
-                        .extend(segment.divide_range(StagedSnapshot::SEGMENT_DEPTH)?);
-                }
-            }
-            self.queue.retain(|segment| segment.range.first >= prefix);
-        }
-        let segment = self.queue.pop_front_if(|it| it.range.first == prefix);
-        segment
-            .ok_or_else(|| BackupError::Invalid(format!("no segment begins at key {prefix:016x}")))
-    }
-
-    fn iter_segments(&mut self, key_byte: u8) -> impl Iterator<Item = Result<RangeRecords>> {
-        let mut next_prefix = Some(u64::from(key_byte) << 56);
-        std::iter::from_fn(move || {
-            let result = self.take_segment(next_prefix?);
-            next_prefix = result
-                .as_ref()
-                .ok()
-                .and_then(|it| it.range.last().checked_add(1));
-            next_prefix = next_prefix.filter(|prefix| prefix.to_be_bytes()[0] == key_byte);
-            Some(result)
-        })
     }
 }
 
@@ -147,8 +106,8 @@ pub struct Assembly<'a> {
     staged: StagedSnapshot,
     /// One for each source.
     log_caches: Vec<LogCache>,
-    /// The first is asked first.
-    cursors: VecDeque<SegmentCursor<'a>>,
+    /// Each with the index of its source and log cache. The first is asked first.
+    cursors: VecDeque<(usize, SegmentCursor<'a>)>,
     /// Why some sources have no cursor.
     refusals: Vec<String>,
 }
@@ -187,6 +146,7 @@ impl Target {
 
 impl<'a> Assembly<'a> {
     /// Creates `directory`, or resumes the assembly in it. Only one process may use it at a time.
+    /// A thread for each validator may use `runtime` for a while after the assembly has ended.
     pub fn open(
         runtime: &Handle,
         sources: &'a [Source],
@@ -219,14 +179,13 @@ impl<'a> Assembly<'a> {
                 "{:.16}",
                 Hash::digest_parts(&[&lineage.0, name.as_bytes()])
             ));
-            assembly
-                .log_caches
-                .push(LogCache::open(runtime.clone(), path, rooted.get_height())?);
-            let create_cursor = |supplier| SegmentCursor {
-                supplier,
-                source_index,
-                queue: VecDeque::new(),
-            };
+            assembly.log_caches.push(LogCache::open(
+                runtime.clone(),
+                path,
+                source,
+                rooted.get_height(),
+            )?);
+            let create_cursor = |supplier| (source_index, SegmentCursor::new(supplier));
             match source.list_suppliers(rooted.get_height()) {
                 Ok(suppliers) => assembly
                     .cursors
@@ -239,9 +198,11 @@ impl<'a> Assembly<'a> {
 
     /// Writes the missing files of `piece` from the first cursor.
     fn write_missing_files(&mut self, piece: &Piece, report_progress: &Progress<'_>) -> Result<()> {
-        let cursor = &mut self.cursors[0];
-        let source = &self.sources[cursor.source_index];
-        let log_cache = &mut self.log_caches[cursor.source_index];
+        let (source_index, cursor) = &mut self.cursors[0];
+        let (source, log_cache) = (
+            &self.sources[*source_index],
+            &self.log_caches[*source_index],
+        );
         for key_byte in piece.key_bytes.clone() {
             report_progress("rebuilding", key_byte.into(), KEY_BYTE_COUNT as u64);
             if self.staged.get_root(key_byte).is_none() {
@@ -270,7 +231,7 @@ impl<'a> Assembly<'a> {
                 .try_for_each(|it| self.staged.remove_file(it))?;
             // The wrong records may have come from another supplier.
             if !has_earlier_files {
-                self.log_caches[self.cursors[0].source_index].clear()?;
+                self.log_caches[self.cursors[0].0].clear()?;
                 return Err(BackupError::Invalid(format!(
                     "its records do not have their root at height {}",
                     self.target.rooted.get_height()
@@ -291,11 +252,11 @@ impl<'a> Assembly<'a> {
                 Err(error) if !is_local_error(&error) => error,
                 result => return result,
             };
-            let cursor = &mut self.cursors[0];
-            let source = self.sources[cursor.source_index].format_name();
+            let (source_index, cursor) = &mut self.cursors[0];
+            let source = self.sources[*source_index].format_name();
             tracing::warn!(source, %error, "cannot get {}", piece.describe_keys());
             causes.push(format!("{source}: {error}"));
-            cursor.queue.clear();
+            cursor.clear_queue();
             self.cursors.rotate_left(1);
         }
         causes.dedup();
@@ -317,7 +278,7 @@ impl<'a> Assembly<'a> {
             }
         }
         // The import needs their space.
-        self.log_caches.iter_mut().try_for_each(LogCache::clear)?;
+        self.log_caches.into_iter().try_for_each(LogCache::close)?;
         Ok(self.staged.finish()?)
     }
 }

@@ -113,6 +113,25 @@ impl Catalog {
         }
     }
 
+    /// Returns whether `name` is one of the parts or log objects.
+    pub(crate) fn has_object(&self, name: &str) -> bool {
+        LogName::parse(name).is_some_and(|it| self.log.contains(&it))
+            || PartName::parse(name).is_some_and(|it| self.parts.contains(&it))
+    }
+
+    /// Returns whether `other` has the same names, and the same bases are intact.
+    pub(crate) fn has_equal_objects(&self, other: &Self) -> bool {
+        let list_bases =
+            |it: &Self| Vec::from_iter(it.bases.iter().map(|(&height, it)| (height, it.is_ok())));
+        (&self.log, &self.parts, list_bases(self)) == (&other.log, &other.parts, list_bases(other))
+    }
+
+    /// Returns whether a base or a whole log object is below `height`.
+    pub(crate) fn has_objects_below(&self, height: u64) -> bool {
+        self.bases.range(..height).next().is_some()
+            || self.log.iter().any(|it| it.last_height < height)
+    }
+
     /// Lists the heights of each part of the log without a gap, in ascending order.
     pub(crate) fn list_spans(&self) -> Vec<RangeInclusive<u64>> {
         let mut spans: Vec<RangeInclusive<u64>> = Vec::new();

@@ -25,6 +25,7 @@ use crate::{
     BackupError,
     error::Result,
     log::{KEY_BYTE_COUNT, LogBatch, LogIndex, RootedHeader},
+    query_running_config,
 };
 
 /// A log object ends with the block that reaches this size.
@@ -106,8 +107,15 @@ impl ClusterReader {
         Ok(())
     }
 
-    pub(crate) fn get_config(&self) -> ClusterConfig {
+    /// Returns the `cluster.toml` of its directory.
+    pub fn get_config(&self) -> ClusterConfig {
         self.source.client().get_config()
+    }
+
+    /// Returns the result of [`query_running_config`].
+    pub fn query_running_config(&self, timeout: Duration) -> Result<ClusterConfig> {
+        let query = query_running_config(self.source.client(), timeout);
+        self.runtime.block_on(query)
     }
 
     /// Returns the status of a coordinator that has won its election.
@@ -232,7 +240,11 @@ impl ClusterReader {
             _ => Vec::new(),
         };
         let request = TransferRequest::Headers { first_height };
-        let piece = self.fetch_piece(0, request, |piece| !list_headers(piece).is_empty())?;
+        let piece = self.fetch_piece(0, request, |piece| {
+            let headers: Vec<Header> = list_headers(piece);
+            let mut pairs = headers.iter().zip(first_height..=u64::MAX);
+            !headers.is_empty() && pairs.all(|(header, height)| header.version.height == height)
+        })?;
         Ok(list_headers(&piece))
     }
 
@@ -291,6 +303,28 @@ impl ClusterReader {
             TransferPiece::Blocks { blocks, .. } => Ok(blocks.into()),
             _ => unreachable!("only blocks are usable"),
         }
+    }
+
+    /// Makes a replica of each partition hold its log from `first_height` on. Returns a height
+    /// that every partition has committed.
+    pub(crate) fn hold_log(&self, first_height: u64) -> Result<u64> {
+        let request = TransferRequest::Blocks {
+            first_height,
+            last_height: 0,
+            should_hold_log: true,
+        };
+        let partitions = 0..self.partitioning.partition_count();
+        Self::map_partitions(partitions, |partition, _| {
+            self.fetch_piece(partition, request, |it| {
+                matches!(it, TransferPiece::Blocks { .. })
+            })
+        })?;
+        Ok(self.query_heights().map_or(0, |heights| *heights.end()))
+    }
+
+    /// Fetches a log object that begins with the block of the first of `heights`.
+    pub(crate) fn fetch_log_range(&self, heights: RangeInclusive<u64>) -> Result<LogBatch> {
+        self.fetch_log(&self.fetch_header(heights.start() - 1)?, *heights.end())
     }
 
     /// Fetches the log object that follows `parent`. It ends at `last_height` or earlier, but has a

@@ -4,6 +4,8 @@ use kiroa_client::ClientError;
 use kiroa_storage::{SnapshotError, StorageError};
 use kiroa_types::HistoryId;
 
+use crate::Location;
+
 /// The reason that a backup, or the assembly of a state, fails.
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -54,6 +56,9 @@ pub enum BackupError {
         "the cluster's block of height {0} differs from the backup's; back it up to a new location"
     )]
     Diverged(u64),
+    /// Another process writes to the location.
+    #[error("another `kiroa backup` is writing to {0}; each process needs a location of its own")]
+    Locked(Location),
     /// A source does not have the requested state.
     #[error("{0}")]
     NotCovered(String),
@@ -84,7 +89,10 @@ impl BackupError {
     pub fn is_fatal(&self) -> bool {
         matches!(
             self,
-            Self::Foreign { .. } | Self::Diverged(_) | Self::UnsupportedVersion { .. }
+            Self::Foreign { .. }
+                | Self::Diverged(_)
+                | Self::Locked(_)
+                | Self::UnsupportedVersion { .. }
         )
     }
 }

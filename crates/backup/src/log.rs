@@ -39,7 +39,15 @@ impl RootedHeader {
 
     /// Returns whether `roots` cover all keys, and lead to the header's state root.
     pub(crate) fn has_valid_roots(&self) -> bool {
+        // A leaf beside an empty range folds to the same root from either side.
+        let is_in_range = |(index, root): (usize, &SubtreeRoot)| match root {
+            SubtreeRoot::Leaf { key, .. } => {
+                usize::from(key.0[0]) * self.roots.len() / KEY_BYTE_COUNT == index
+            }
+            _ => true,
+        };
         kiroa_trie::fold_roots(&self.roots) == Ok(self.header.state_root)
+            && self.roots.iter().enumerate().all(is_in_range)
     }
 }
 
@@ -158,4 +166,25 @@ pub(crate) fn decode_write_sets(name: LogName, chunk: &[u8]) -> Option<Vec<Bytes
         *write_set = Bytes::from_static(&kiroa_trie::EMPTY_WRITE_SET);
     }
     (write_sets.len() as u64 == name.last_height - name.parent_height).then_some(write_sets)
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::Hash;
+
+    use super::*;
+
+    #[test]
+    fn leaf_is_valid_only_in_the_range_of_its_key() {
+        let leaf = SubtreeRoot::Leaf {
+            key: Hash([0x90; 32]),
+            value_hash: Hash([1; 32]),
+        };
+        for index in 0..4 {
+            let mut roots = vec![SubtreeRoot::Empty; 4];
+            roots[index] = leaf;
+            let header = Header::from_genesis_root(kiroa_trie::fold_roots(&roots).unwrap());
+            assert_eq!(RootedHeader { header, roots }.has_valid_roots(), index == 2);
+        }
+    }
 }

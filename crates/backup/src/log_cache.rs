@@ -1,37 +1,31 @@
 //! A local copy of a source's log. Each key byte needs a small part of every object, and a validator
 //! drops its old blocks long before a large state has arrived.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-};
+use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use kiroa_types::{Hash, HistoryId};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::{
-    Location, Source,
-    catalog::{is_object_name, iter_log_from, list_log},
+    BackupError, ClusterReader, Location, Source,
+    catalog::{is_object_name, list_log},
+    cluster::RETRY_INTERVAL,
     error::Result,
-    log::{LogIndex, LogName, decode_write_sets},
-    object::{Chunk, report_damage},
+    log::LogBatch,
+    log_reader::LogReader,
     store::Store,
 };
 
-/// The write sets of one key byte in one object.
-struct DecodedChunk {
-    name: LogName,
-    key_byte: u8,
-    write_sets: Vec<Bytes>,
-}
+/// The time between two requests for a validator's new blocks, whose hold on its log lasts 60 s.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// `None` once the cache is closed, after which its follower writes no file.
+type SharedReader = Arc<Mutex<Option<LogReader>>>;
 
 pub(crate) struct LogCache {
-    store: Store,
-    names: BTreeSet<LogName>,
-    /// Of the objects that were read; 6 KiB for each.
-    chunks: BTreeMap<LogName, Vec<Chunk>>,
-    last_chunk: Option<DecodedChunk>,
+    reader: SharedReader,
     /// The height of the assembled state.
     target_height: u64,
 }
@@ -43,86 +37,109 @@ pub(crate) fn create_local_store(runtime: Handle, directory: PathBuf) -> Result<
     Ok(store)
 }
 
+/// Returns the lowest height from `height` on whose write set `reader` lacks.
+fn find_missing_height(reader: &LogReader, mut height: u64) -> u64 {
+    while let Some(name) = reader
+        .find_object(height)
+        .filter(|it| it.last_height < u64::MAX)
+    {
+        height = name.last_height + 1;
+    }
+    height
+}
+
+/// Holds the log of `cluster` from `height` on, and fetches the blocks that it has of those.
+fn fetch_new_blocks(cluster: &ClusterReader, height: u64) -> Result<Option<LogBatch>> {
+    match cluster.hold_log(height)? {
+        last_height if last_height < height => Ok(None),
+        last_height => cluster.fetch_log_range(height..=last_height).map(Some),
+    }
+}
+
+/// Copies the blocks of `cluster` from `height` on until the cache is closed. Errors matter only if
+/// the assembly needs this source, which then gets them itself.
+fn follow_log(cluster: &ClusterReader, shared: &SharedReader, first_height: u64) {
+    let find_height = || Some(find_missing_height(shared.lock().as_ref()?, first_height));
+    while let Some(height) = find_height() {
+        let batch = fetch_new_blocks(cluster, height).ok().flatten();
+        let is_copied = batch.is_some_and(|batch| {
+            let mut reader = shared.lock();
+            reader
+                .as_mut()
+                .is_some_and(|it| it.insert_object(&batch).is_ok())
+        });
+        thread::sleep(if is_copied {
+            RETRY_INTERVAL
+        } else {
+            POLL_INTERVAL
+        });
+    }
+}
+
 impl LogCache {
-    pub(crate) fn open(runtime: Handle, directory: PathBuf, target_height: u64) -> Result<Self> {
+    /// Opens the copy of the log of `source` in `directory`. A validator's is kept current from now
+    /// on, because it may be needed only after the validator has dropped those blocks.
+    pub(crate) fn open(
+        runtime: Handle,
+        directory: PathBuf,
+        source: &Source,
+        target_height: u64,
+    ) -> Result<Self> {
         let store = create_local_store(runtime, directory)?;
+        let names = list_log(&store)?;
+        let reader = Arc::new(Mutex::new(Some(LogReader::new(store, names))));
+        if let Source::Validator(cluster) = source {
+            // It is detached, because a silent validator must not delay the end of the assembly.
+            let (cluster, reader) = (cluster.clone(), reader.clone());
+            thread::spawn(move || follow_log(&cluster, &reader, target_height.saturating_add(1)));
+        }
         Ok(Self {
-            names: list_log(&store)?,
-            store,
-            chunks: BTreeMap::new(),
-            last_chunk: None,
+            reader,
             target_height,
         })
     }
 
     /// Deletes the copies, which may be the cause of a wrong result.
-    pub(crate) fn clear(&mut self) -> Result<()> {
-        (self.chunks, self.last_chunk) = (BTreeMap::new(), None);
-        let names = std::mem::take(&mut self.names);
-        self.store
-            .delete_objects(names.iter().map(LogName::to_string).collect())
+    pub(crate) fn clear(&self) -> Result<()> {
+        let mut reader = self.reader.lock();
+        reader.iter_mut().try_for_each(LogReader::delete_objects)
     }
 
-    fn find_object(&self, height: u64) -> Option<LogName> {
-        iter_log_from(&self.names, height)?.next()
+    /// Deletes the copies, and ends the copying.
+    pub(crate) fn close(self) -> Result<()> {
+        let mut reader = self.reader.lock().take();
+        reader.iter_mut().try_for_each(LogReader::delete_objects)
     }
 
-    /// Returns the object with the write set of `height`, which it copies from `source` if necessary.
-    fn fetch_object(&mut self, source: &Source, height: u64) -> Result<LogName> {
-        // The write sets above the target are read backwards, but a source supplies them forwards.
-        let mut next_height = height.min(self.target_height.saturating_add(1));
-        loop {
-            if let Some(name) = self.find_object(height) {
-                return Ok(name);
-            }
-            while let Some(name) = self.find_object(next_height) {
-                next_height = name.last_height + 1;
-            }
-            let batch = source.fetch_log(next_height..=height.max(self.target_height))?;
-            assert!(batch.get_name().has_write_set(next_height));
-            batch.write_to(&self.store)?;
-            self.names.insert(batch.get_name());
-        }
-    }
-
-    fn decode_chunk(&mut self, name: LogName, key_byte: u8) -> Result<DecodedChunk> {
-        let text = name.to_string();
-        if !self.chunks.contains_key(&name) {
-            let object = self.store.read_index::<LogIndex>(&text)?;
-            object
-                .body
-                .check_shape(&self.store, name, object.chunks.len())?;
-            self.chunks.insert(name, object.chunks);
-        }
-        let bytes = self
-            .store
-            .read_chunk(&text, &self.chunks[&name][usize::from(key_byte)])?;
-        let write_sets = decode_write_sets(name, &bytes)
-            .ok_or_else(|| report_damage(&text, "a chunk lacks a write set"))?;
-        Ok(DecodedChunk {
-            name,
-            key_byte,
-            write_sets,
-        })
-    }
-
-    /// Returns the changes of the keys that begin with `key_byte` at `height`.
+    /// Returns the changes of the keys that begin with `key_byte` at `height`, which it copies from
+    /// `source` if necessary.
     pub(crate) fn read_write_set(
-        &mut self,
+        &self,
         source: &Source,
         key_byte: u8,
         height: u64,
     ) -> Result<Bytes> {
-        let has_write_set =
-            |it: &DecodedChunk| it.key_byte == key_byte && it.name.has_write_set(height);
-        let chunk = match self.last_chunk.take().filter(has_write_set) {
-            Some(chunk) => chunk,
-            None => {
-                let name = self.fetch_object(source, height)?;
-                self.decode_chunk(name, key_byte)?
+        let mut reader = self.reader.lock();
+        let reader = reader.as_mut().expect("closing consumes the cache");
+        // The write sets above the target are read backwards, but a source supplies them forwards.
+        let mut next_height = height.min(self.target_height.saturating_add(1));
+        while reader.find_object(height).is_none() {
+            next_height = find_missing_height(reader, next_height);
+            let batch = source.fetch_log(next_height..=height.max(self.target_height))?;
+            if !batch.get_name().has_write_set(next_height) {
+                let name = batch.get_name();
+                return Err(BackupError::Invalid(format!(
+                    "it supplied {name} for the block of height {next_height}"
+                )));
             }
-        };
-        let chunk = self.last_chunk.insert(chunk);
-        Ok(chunk.write_sets[(height - chunk.name.parent_height - 1) as usize].clone())
+            reader.insert_object(&batch)?;
+        }
+        reader.read_write_set(key_byte, height)
+    }
+}
+
+impl Drop for LogCache {
+    fn drop(&mut self) {
+        self.reader.lock().take();
     }
 }

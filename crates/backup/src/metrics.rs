@@ -1,6 +1,11 @@
 //! The Prometheus metrics of a backup.
 
-use std::{io, net::TcpListener, sync::Arc, time::SystemTime};
+use std::{
+    io,
+    net::TcpListener,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use axum::{Router, routing};
 use parking_lot::Mutex;
@@ -12,9 +17,15 @@ use tokio::runtime::Handle;
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// Returns the distance of a stored `time` from now. One in the future came from a wrong clock, and
+/// must not count as recent until then.
+pub(crate) fn measure_age(time: SystemTime) -> Duration {
+    time.elapsed().unwrap_or_else(|error| error.duration())
+}
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Values {
-    /// As in the backup's head.
+    /// The highest height that the listed objects cover.
     pub(crate) height: Option<u64>,
     pub(crate) current_at: Option<SystemTime>,
     pub(crate) base_completed_at: Option<SystemTime>,
@@ -31,7 +42,7 @@ pub struct BackupMetrics(pub(crate) Arc<Mutex<Values>>);
 impl BackupMetrics {
     fn encode_text(&self) -> String {
         let (values, mut registry) = (*self.0.lock(), Registry::with_prefix("kiroa_backup"));
-        let get_age = |time: SystemTime| time.elapsed().unwrap_or_default().as_secs_f64();
+        let get_age = |time| measure_age(time).as_secs_f64();
         for (name, help, value) in [
             (
                 "age_seconds",
@@ -61,7 +72,7 @@ impl BackupMetrics {
             ),
             (
                 "errors",
-                "Steps that failed and are repeated",
+                "Steps that failed and are repeated, and losses of objects",
                 values.error_count,
             ),
             (

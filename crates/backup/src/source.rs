@@ -1,6 +1,6 @@
 //! The backups and validators from which a state is assembled.
 
-use std::{ops::RangeInclusive, time::SystemTime};
+use std::{ops::RangeInclusive, sync::Arc, time::SystemTime};
 
 use kiroa_storage::{MAX_HEADER_RANGE, RangeRecords};
 use kiroa_types::{Hash, Header, Rules};
@@ -23,6 +23,23 @@ pub struct Target {
     pub(crate) runtime: String,
     /// The rules up to the target's height.
     pub(crate) rules: Rules,
+}
+
+impl Target {
+    /// Returns the height of the state.
+    pub fn get_height(&self) -> u64 {
+        self.rooted.get_height()
+    }
+
+    /// Returns the name of the chain's runtime.
+    pub fn get_runtime(&self) -> &str {
+        &self.runtime
+    }
+
+    /// Returns the rules up to the state's height.
+    pub fn get_rules(&self) -> &Rules {
+        &self.rules
+    }
 }
 
 /// Returns the header hash, which covers `header`, `runtime` and `rules`.
@@ -100,6 +117,26 @@ impl Backup {
             ));
         }
         causes
+    }
+
+    /// Returns where the backup is.
+    pub fn get_location(&self) -> &Location {
+        &self.store.location
+    }
+
+    /// Returns the result of [`Self::get_settings`], unless the head is damaged.
+    pub fn get_head_settings(&self) -> Option<&str> {
+        self.get_settings().filter(|_| self.head.is_ok())
+    }
+
+    /// Returns the rules and the last height of the last readable log object.
+    pub fn find_log_rules(&self) -> Option<(Rules, u64)> {
+        let mut names = self.catalog.log.iter().rev();
+        let (name, result) = names.find_map(|&name| {
+            let result = separate_damage(LogIndex::read_from(&self.store, name));
+            result.map(Result::ok).transpose().map(|it| (name, it))
+        })?;
+        Some((result.ok()?.rules, name.last_height))
     }
 
     /// Returns the settings of the head, or else those of the latest intact base.
@@ -238,13 +275,14 @@ fn find_validator_target(cluster: &ClusterReader, selector: Selector) -> Result<
 /// Where a state can come from. Nothing that it supplies is trusted.
 pub enum Source {
     /// A backup.
-    Backup(Backup),
+    Backup(Box<Backup>),
     /// A running cluster.
-    Validator(ClusterReader),
+    Validator(Arc<ClusterReader>),
 }
 
 impl Source {
-    pub(crate) fn format_name(&self) -> String {
+    /// Returns its location or directory.
+    pub fn format_name(&self) -> String {
         match self {
             Self::Backup(backup) => backup.store.location.to_string(),
             Self::Validator(cluster) => cluster.directory.display().to_string(),
@@ -264,7 +302,8 @@ impl Source {
         Ok(match self {
             Self::Backup(backup) => {
                 let bases = backup.list_bases_for(height)?.into_iter();
-                bases.map(|base| Supplier::Base { backup, base }).collect()
+                let store = &backup.store;
+                bases.map(|base| Supplier::Base { store, base }).collect()
             }
             Self::Validator(cluster) => vec![Supplier::Replicas { cluster, height }],
         })
@@ -274,9 +313,7 @@ impl Source {
     pub(crate) fn fetch_log(&self, heights: RangeInclusive<u64>) -> Result<LogBatch> {
         match self {
             Self::Backup(backup) => backup.fetch_log(*heights.start()),
-            Self::Validator(cluster) => {
-                cluster.fetch_log(&cluster.fetch_header(heights.start() - 1)?, *heights.end())
-            }
+            Self::Validator(cluster) => cluster.fetch_log_range(heights),
         }
     }
 }
@@ -285,7 +322,7 @@ impl Source {
 #[derive(Clone, Copy)]
 pub(crate) enum Supplier<'a> {
     Base {
-        backup: &'a Backup,
+        store: &'a Store,
         base: &'a BaseIndex,
     },
     /// Their current segments, at `height` or above.
@@ -299,10 +336,10 @@ impl Supplier<'_> {
     /// Fetches consecutive segments, of which one should begin at or contain `prefix`.
     pub(crate) fn fetch_segments(self, prefix: u64) -> Result<Vec<RangeRecords>> {
         match self {
-            Self::Base { backup, base } => {
+            Self::Base { store, base } => {
                 match &base.parts[base.parts.partition_point(|it| it.last_prefix < prefix)..] {
                     [] => Ok(Vec::new()),
-                    parts => read_first_part(&backup.store, parts),
+                    parts => read_first_part(store, parts),
                 }
             }
             Self::Replicas { cluster, height } => cluster.fetch_segments(prefix, height),

@@ -11,17 +11,16 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiroa_types::HistoryId;
-use object_store::{
-    GetOptions, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::LocalFileSystem,
-    prefix::PrefixStore,
-};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, local::LocalFileSystem};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{runtime::Handle, task::JoinHandle};
 
 use crate::{
     BackupError,
+    bucket::connect_bucket,
     error::Result,
+    lock::{FileLock, Lease, LocationLock},
     object::{Chunk, Object, encode_object, find_index_end, report_damage},
 };
 
@@ -73,6 +72,7 @@ impl fmt::Display for Location {
 }
 
 /// The history of a store's objects, and the object or cluster that showed it first.
+#[derive(Clone)]
 struct KnownHistory {
     id: HistoryId,
     origin: String,
@@ -84,6 +84,8 @@ pub(crate) struct Store {
     runtime: Handle,
     objects: Arc<dyn ObjectStore>,
     history: OnceLock<KnownHistory>,
+    /// Every change verifies it first.
+    lock: Option<Box<dyn LocationLock>>,
     downloads: Mutex<BTreeMap<String, JoinHandle<object_store::Result<Bytes>>>>,
 }
 
@@ -93,16 +95,16 @@ pub(crate) struct Content<T> {
     pub(crate) chunks: Vec<Bytes>,
 }
 
-fn connect_store(location: &Location) -> object_store::Result<Arc<dyn ObjectStore>> {
+fn connect_store(
+    runtime: &Handle,
+    location: &Location,
+) -> object_store::Result<Arc<dyn ObjectStore>> {
     Ok(match location {
         Location::Directory(path) => {
             let directory = LocalFileSystem::new_with_prefix(path)?;
             Arc::new(directory.with_fsync(true).with_automatic_cleanup(true))
         }
-        Location::Bucket { name, prefix } => {
-            let builder = AmazonS3Builder::from_env().with_bucket_name(name);
-            Arc::new(PrefixStore::new(builder.build()?, &**prefix))
-        }
+        Location::Bucket { name, prefix } => runtime.block_on(connect_bucket(name, prefix))?,
     })
 }
 
@@ -142,10 +144,11 @@ impl Store {
     /// Opens `location`. The first object that is read determines the history.
     pub(crate) fn open(runtime: Handle, location: Location) -> Result<Self> {
         Ok(Self {
-            objects: connect_store(&location).map_err(wrap_cause("open", &location))?,
+            objects: connect_store(&runtime, &location).map_err(wrap_cause("open", &location))?,
             location,
             runtime,
             history: OnceLock::new(),
+            lock: None,
             downloads: Mutex::default(),
         })
     }
@@ -162,6 +165,47 @@ impl Store {
                 .map_err(wrap_cause("prepare", &location))?;
         }
         Self::open(runtime, location)
+    }
+
+    /// Like [`Self::create`], but fails if another process has done so and is running.
+    pub(crate) fn create_locked(
+        runtime: Handle,
+        location: Location,
+        is_object: fn(&str) -> bool,
+    ) -> Result<Self> {
+        let Location::Directory(path) = &location else {
+            let mut store = Self::open(runtime.clone(), location.clone())?;
+            let lease = Lease::acquire(runtime, location, store.objects.clone())?;
+            store.lock = Some(Box::new(lease));
+            return Ok(store);
+        };
+        kiroa_types::create_durable_directory(path).map_err(wrap_cause("prepare", &location))?;
+        Ok(Self {
+            // Without the lock, the unfinished objects could be those of a running process.
+            lock: Some(Box::new(FileLock::acquire(path)?)),
+            ..Self::create(runtime, location, is_object)?
+        })
+    }
+
+    /// Returns a store of the same objects for another reader.
+    pub(crate) fn open_reader(&self) -> Self {
+        Self {
+            location: self.location.clone(),
+            runtime: self.runtime.clone(),
+            objects: self.objects.clone(),
+            history: self.history.clone(),
+            lock: None,
+            downloads: Mutex::default(),
+        }
+    }
+
+    fn verify_lock(&self) -> Result<()> {
+        self.lock.iter().try_for_each(|it| it.verify_ownership())
+    }
+
+    /// Locks the location again if its lock has disappeared. Its objects may then be others.
+    pub(crate) fn restore_lock(&mut self) -> Result<()> {
+        (self.lock.iter_mut()).try_for_each(|it| it.restore_ownership())
     }
 
     pub(crate) fn format_path(&self, name: &str) -> String {
@@ -204,6 +248,7 @@ impl Store {
             .expect("a writer checks its history first");
         let parts = encode_object(history.id, name, body, chunks);
         let (byte_count, path) = (parts.iter().map(Bytes::len).sum(), name.into());
+        self.verify_lock()?;
         let result = self
             .runtime
             .block_on(self.objects.put(&path, parts.into_iter().collect()));
@@ -211,8 +256,22 @@ impl Store {
         Ok(byte_count)
     }
 
+    /// Moves the object `name`, which may be missing, to `damaged/NAME`.
+    pub(crate) fn quarantine_object(&self, name: &str) -> Result<()> {
+        self.verify_lock()?;
+        let (path, new_path) = (name.into(), format!("damaged/{name}").into());
+        match self.runtime.block_on(self.objects.rename(&path, &new_path)) {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => result.map_err(wrap_cause("quarantine", self.format_path(name))),
+        }
+    }
+
     /// Deletes the objects `names`, of which some may be missing.
     pub(crate) fn delete_objects(&self, names: Vec<String>) -> Result<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        self.verify_lock()?;
         let paths = stream::iter(names).map(|name| Ok(name.into())).boxed();
         let results = self
             .objects

@@ -1,10 +1,14 @@
 //! Keeping a backup current.
 //!
-//! The writer has no state but the objects of the backup, and changes its copy of them only after a
-//! write has succeeded. So a failed step is repeated, and a new process continues where another ended.
+//! The writer has no state but the objects of the backup. So a failed step is repeated, and a new
+//! process continues where another ended. It lists the objects again and again, and reports as
+//! restorable only what the listing has.
+
+mod integrity;
 
 use std::{
     num::NonZeroU64,
+    path::Path,
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -15,10 +19,13 @@ use kiroa_types::Header;
 use crate::{
     BackupError, BackupMetrics, ClusterReader, Location,
     base::{BaseIndex, PartName, write_part},
+    base_check::BaseCheck,
     catalog::{Catalog, Head, is_object_name, separate_damage},
     cluster::RETRY_INTERVAL,
     error::Result,
-    log::{LogIndex, RootedHeader},
+    log::RootedHeader,
+    metrics::measure_age,
+    scrubber::Scrubber,
     store::Store,
 };
 
@@ -31,10 +38,12 @@ pub struct BackupOptions {
     pub base_interval: Duration,
     /// The state of any time within this duration stays restorable.
     pub retention: Duration,
-    /// Limit on the bytes a second at which a base reads records from the replicas.
+    /// Limit on the bytes a second at which a base reads records from the replicas, and its check
+    /// from the location.
     pub max_base_rate: NonZeroU64,
-    /// Returns the settings that the head and each base store for a restore.
-    pub format_settings: fn(&ClusterConfig) -> String,
+    /// Returns the settings that the head and each base store for a restore, from the running
+    /// cluster's configuration and the directory through which it is read.
+    pub format_settings: fn(&ClusterConfig, &Path) -> String,
 }
 
 /// A part of a base ends with the piece that reaches this size, or the bytes of one second.
@@ -61,7 +70,10 @@ pub struct BackupWriter {
     options: BackupOptions,
     metrics: BackupMetrics,
     catalog: Catalog,
+    next_listing_at: Instant,
     head: Head,
+    /// Whether the location has an intact head, which claims it for the history.
+    has_head: bool,
     /// The last header of the log; `None` if the next object begins a new one.
     log_end: Option<RootedHeader>,
     /// When the cluster's height was last asked for a log object that then reached it.
@@ -69,20 +81,29 @@ pub struct BackupWriter {
     /// When a leader last had no block above the log's end.
     log_current_at: Option<SystemTime>,
     pending_base: Option<PendingBase>,
+    base_check: Option<BaseCheck>,
+    /// The base that has passed its check since the last deletion of expired objects.
+    confirmed_height: Option<u64>,
+    /// Whether the latest base is from another process, and is to be checked.
+    should_check_latest_base: bool,
+    scrubber: Scrubber,
 }
 
 impl BackupWriter {
-    /// Opens the backup of `cluster` at `location`, or begins one. It refuses that of another history.
+    /// Opens the backup of `cluster` at `location`, or begins one. It refuses that of another history,
+    /// and one that another process writes. A thread may use the runtime for a while after the drop.
     pub fn open(
         cluster: ClusterReader,
         location: Location,
         options: BackupOptions,
     ) -> Result<Self> {
-        let store = Store::create(cluster.runtime.clone(), location, is_object_name)?;
+        let store = Store::create_locked(cluster.runtime.clone(), location, is_object_name)?;
         store.check_history("the cluster", cluster.get_config().history_id)?;
         let stored_head = separate_damage(store.read_object::<Head>(Head::NAME))?;
         let mut writer = Self {
-            catalog: Catalog::load(&store)?,
+            catalog: Catalog::default(),
+            next_listing_at: Instant::now(),
+            has_head: false,
             head: stored_head.map(|it| it.body).unwrap_or(Head {
                 height: None,
                 current_at: SystemTime::now(),
@@ -95,38 +116,14 @@ impl BackupWriter {
             polled_at: None,
             log_current_at: None,
             pending_base: None,
+            base_check: None,
+            confirmed_height: None,
+            should_check_latest_base: false,
+            scrubber: Scrubber::new(options.max_base_rate, options.base_interval),
         };
-        for cause in writer
-            .catalog
-            .bases
-            .values()
-            .filter_map(|it| it.as_ref().err())
-        {
-            tracing::warn!(cause, "a base is unusable");
-        }
-        writer.find_log_end()?;
-        // This claims the location for the history, and shows at once whether it is writable.
-        writer.write_head(writer.head)?;
+        writer.reload_catalog()?;
+        writer.update_metrics();
         Ok(writer)
-    }
-
-    /// Sets `log_end`. It deletes the damaged objects at the end, whose blocks are then fetched again.
-    fn find_log_end(&mut self) -> Result<()> {
-        while let Some(&name) = self.catalog.log.iter().max_by_key(|it| it.last_height) {
-            match separate_damage(self.store.read_object::<LogIndex>(&name.to_string()))? {
-                Ok(batch) => {
-                    batch
-                        .body
-                        .check_shape(&self.store, name, batch.chunks.len())?;
-                    self.log_end = Some(batch.body.get_last_header().clone());
-                    break;
-                }
-                Err(cause) => tracing::warn!(cause, "deleting the last object of the log"),
-            }
-            self.store.delete_objects(vec![name.to_string()])?;
-            self.catalog.log.remove(&name);
-        }
-        Ok(())
     }
 
     /// Returns the metrics, which follow the writer.
@@ -141,19 +138,32 @@ impl BackupWriter {
         self.catalog.iter_bases(&span).next_back()
     }
 
-    fn format_settings(&self) -> String {
-        (self.options.format_settings)(&self.cluster.get_config())
+    fn format_settings(&self) -> Result<String> {
+        let (cluster, format_settings) = (&self.cluster, self.options.format_settings);
+        let config = cluster.query_running_config(cluster.timeout)?;
+        Ok(format_settings(&config, &cluster.directory))
     }
 
     fn write_head(&mut self, head: Head) -> Result<()> {
-        let chunks = vec![self.format_settings().into()];
+        let chunks = vec![self.format_settings()?.into()];
         self.store.write_object(Head::NAME, &head, chunks)?;
-        self.head = head;
-        let base_completed_at = self.find_latest_base().map(|base| base.completed_at);
-        let mut metrics = self.metrics.0.lock();
-        (metrics.height, metrics.current_at) = (head.height, Some(head.current_at));
-        metrics.base_completed_at = base_completed_at.or(metrics.base_completed_at);
+        (self.head, self.has_head) = (head, true);
+        self.update_metrics();
         Ok(())
+    }
+
+    fn update_metrics(&self) {
+        let base_completed_at = self.find_latest_base().map(|base| base.completed_at);
+        let height = self
+            .catalog
+            .list_covered_heights()
+            .pop()
+            .map(|it| *it.end());
+        let mut metrics = self.metrics.0.lock();
+        // A restore of the latest height needs the head too.
+        (metrics.height, metrics.current_at) =
+            (height.min(self.head.height), Some(self.head.current_at));
+        metrics.base_completed_at = base_completed_at.or(metrics.base_completed_at);
     }
 
     /// Moves the head to the log's end, if a base makes that restorable.
@@ -185,13 +195,17 @@ impl BackupWriter {
                     && !error.is_fatal()
                     && self.cluster.is_block_dropped(parent.get_height()) =>
             {
+                // The cluster keeps every header, so a gap need not hide another chain.
+                if self.cluster.fetch_header(parent.get_height())?.header != parent.header {
+                    return Err(BackupError::Diverged(parent.get_height()));
+                }
                 let first_height = parent.get_height() + 1;
                 tracing::warn!(
                     first_height,
                     "the cluster no longer has the next block, so the backup has a gap"
                 );
                 self.metrics.0.lock().gap_count += 1;
-                (self.log_end, self.pending_base) = (None, None);
+                (self.log_end, self.pending_base, self.base_check) = (None, None, None);
                 (self.polled_at, self.log_current_at) = (None, None);
                 return self.extend_log(last_height, fine);
             }
@@ -202,6 +216,10 @@ impl BackupWriter {
             .headers
             .iter_mut()
             .for_each(|it| it.refine_roots(fine));
+        // The location is claimed only for a cluster that has answered.
+        if !self.has_head {
+            self.write_head(self.head)?;
+        }
         let byte_count = batch.write_to(&self.store)?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
         self.catalog.log.insert(batch.get_name());
@@ -272,9 +290,8 @@ impl BackupWriter {
             tracing::info!(height, part_count = parts.len(), "resuming a base");
             return Some(PendingBase { height, parts });
         }
-        let is_due = latest.is_none_or(|base| {
-            base.completed_at.elapsed().unwrap_or_default() >= self.options.base_interval
-        });
+        let is_due =
+            latest.is_none_or(|base| measure_age(base.completed_at) >= self.options.base_interval);
         // A base at the end of a log that lags would need blocks that the cluster may have dropped.
         let height = Some(*span.end())
             .filter(|it| is_due && self.polled_at.is_some() && is_resumable(it))?;
@@ -306,7 +323,7 @@ impl BackupWriter {
         Ok(name)
     }
 
-    /// Writes one part of the pending base, or its index after the last one.
+    /// Writes one part of the pending base, or its index once the stored parts have the state root.
     fn advance_base(&mut self) -> Result<()> {
         let Some(pending) = &self.pending_base else {
             return Ok(());
@@ -319,62 +336,27 @@ impl BackupWriter {
                 .for_each(|it| it.parts.push(part));
             return Ok(());
         }
-        let base = BaseIndex {
+        let mut base = BaseIndex {
             height,
             completed_at: SystemTime::now(),
-            settings: self.format_settings(),
+            settings: String::new(),
             parts: pending.parts.clone(),
         };
         let highest_height = base.find_highest_height();
         // A gap meanwhile cancels the base.
         if self.extend_log(highest_height, None)?.get_height() < highest_height
             || self.pending_base.is_none()
+            || !self.confirm_base(&base)?
         {
             return Ok(());
         }
+        base.settings = self.format_settings()?;
         self.store
             .write_object(&BaseIndex::format_name(height), &base, Vec::new())?;
         tracing::info!(height, part_count = base.parts.len(), "completed a base");
         self.catalog.bases.insert(height, Ok(base));
-        self.pending_base = None;
+        (self.pending_base, self.should_check_latest_base) = (None, false);
         self.update_head()
-    }
-
-    /// Deletes what the retention no longer needs, and the parts of abandoned bases.
-    fn delete_expired_objects(&mut self) -> Result<()> {
-        let cutoff = SystemTime::now().checked_sub(self.options.retention);
-        let min_height = cutoff.map_or(0, |cutoff| self.catalog.find_retained_height(cutoff));
-        let Catalog { log, parts, bases } = &mut self.catalog;
-        // The indexes go first, so that an interruption leaves no base without its parts.
-        let heights = bases.range(..min_height).map(|(&height, _)| height);
-        self.store
-            .delete_objects(heights.map(BaseIndex::format_name).collect())?;
-        *bases = bases.split_off(&min_height);
-
-        let pending_height = self.pending_base.as_ref().map(|base| base.height);
-        let is_used = |part: &PartName| {
-            bases.contains_key(&part.base_height) || pending_height == Some(part.base_height)
-        };
-        let part_names = parts
-            .iter()
-            .filter(|it| !is_used(it))
-            .map(ToString::to_string);
-        let log_names = log.iter().take_while(|it| it.parent_height < min_height);
-        let log_names = log_names
-            .filter(|it| it.last_height < min_height)
-            .map(ToString::to_string);
-        let names = Vec::from_iter(part_names.chain(log_names));
-        if !names.is_empty() {
-            tracing::info!(
-                object_count = names.len(),
-                min_height,
-                "deleting expired objects"
-            );
-            self.store.delete_objects(names)?;
-            parts.retain(is_used);
-            log.retain(|name| name.last_height >= min_height);
-        }
-        Ok(())
     }
 
     fn get_log_delay(&self) -> Duration {
@@ -386,26 +368,43 @@ impl BackupWriter {
     /// do until the next log object.
     fn run_step(&mut self) -> Result<bool> {
         if self.get_log_delay().is_zero() {
+            if Instant::now() >= self.next_listing_at {
+                self.reload_catalog()?;
+            }
             self.advance_log()?;
-            if self.pending_base.is_none() {
+            // Bases without a pause would cancel every check, and so stop the expiry.
+            if self.pending_base.is_none() && self.base_check.is_none() {
                 self.pending_base = self.select_base();
+                // A resumed base may have other parts than the confirmed one of its height.
+                self.confirmed_height
+                    .take_if(|_| self.pending_base.is_some());
             }
         }
         self.advance_base()?;
-        let is_idle = self.polled_at.is_some() && self.pending_base.is_none();
-        if is_idle {
-            self.delete_expired_objects()?;
+        if self.polled_at.is_none() || self.pending_base.is_some() {
+            return Ok(false);
         }
-        Ok(is_idle && self.find_latest_base().is_some())
+        let Some(latest) = self.find_latest_base().cloned() else {
+            return Ok(false);
+        };
+        if self.should_check_latest_base && !self.confirm_base(&latest)? {
+            return Ok(false);
+        }
+        self.should_check_latest_base = false;
+        self.delete_expired_objects()
     }
 
     /// Returns the highest restorable height once the backup has every block that was committed
     /// before the call, and any base that is due.
-    pub fn run_until_current(&mut self) -> Result<u64> {
+    fn run_until_current(&mut self) -> Result<u64> {
         self.polled_at = None;
         loop {
             let partitioning = self.cluster.partitioning;
-            match self.run_step() {
+            // A failed write may have reached the store.
+            match self
+                .run_step()
+                .inspect_err(|_| self.next_listing_at = Instant::now())
+            {
                 Ok(true) => break,
                 Ok(false) => {}
                 Err(error) if error.is_fatal() => return Err(error),
@@ -423,15 +422,30 @@ impl BackupWriter {
             .expect("the head follows a log with a base"))
     }
 
+    /// Returns the highest restorable height once the backup has every block that was committed
+    /// before the call, and any base that is due. It also reads a sample of the objects again.
+    pub fn run_once(&mut self) -> Result<u64> {
+        let height = self.run_until_current()?;
+        let mut is_intact = self.scrub_object()?;
+        while !self.scrubber.has_read_sample() {
+            is_intact &= self.scrub_object()?;
+        }
+        match is_intact {
+            true => Ok(height),
+            false => self.run_until_current(),
+        }
+    }
+
     /// Keeps the backup current, across failures of the cluster and the store, until an error
     /// [is fatal](BackupError::is_fatal).
     pub fn run_continuously(&mut self) -> BackupError {
+        self.should_check_latest_base = true;
         loop {
-            let error = match self.run_until_current() {
-                Ok(_) => {
-                    thread::sleep(self.get_log_delay());
-                    continue;
-                }
+            let error = match self
+                .run_until_current()
+                .and_then(|_| self.scrub_until_due())
+            {
+                Ok(()) => continue,
                 Err(error) if error.is_fatal() => return error,
                 Err(error) => error,
             };

@@ -38,7 +38,7 @@ pub(crate) struct Arguments {
     /// Keep what is needed to restore the state of any time within this duration
     #[arg(long, default_value = "7d", value_parser = parse_duration)]
     retention: Duration,
-    /// Read at most this many bytes of records a second for a base
+    /// Read at most this many bytes of records a second for a base, and for its check
     #[arg(long, value_name = "BYTES", default_value = "50000000")]
     max_base_rate: NonZeroU64,
     /// Serve /metrics in plaintext on this address, such as 127.0.0.1:9464
@@ -54,7 +54,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         !arguments.log_interval.is_zero(),
         "--log-interval must be above 0"
     );
-    let runtime = tokio::runtime::Runtime::new()?;
+    // The thread of a cancelled check may use it until the process exits.
+    let runtime = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
     let cluster = ClusterReader::open(
         runtime.handle().clone(),
         &arguments.directory,
@@ -65,8 +66,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         base_interval: arguments.base_interval,
         retention: arguments.retention,
         max_base_rate: arguments.max_base_rate,
-        format_settings: |config| {
-            let settings = ClusterSettings::from_config(config);
+        format_settings: |config, directory| {
+            let settings = ClusterSettings::from_config(config, directory);
             serde_json::to_string(&settings).expect("every field has a JSON representation")
         },
     };
@@ -83,6 +84,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
     if !arguments.once {
         return Err(writer.run_continuously().into());
     }
-    let height = writer.run_until_current()?;
+    let height = writer.run_once()?;
     Ok(writeln!(io::stdout(), "backed up to height {height}")?)
 }

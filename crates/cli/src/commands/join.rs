@@ -6,7 +6,10 @@ use anyhow::{Result, ensure};
 use kiroa_backup::{Backup, ClusterReader, Location, Selector, Source};
 use kiroa_types::Hash;
 
-use super::snapshot::NewCluster;
+use super::snapshot::{NewCluster, ScheduleClaim};
+
+/// A validator that reports no schedule within this time must not delay the other sources.
+const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Create a new validator's cluster from backups or other validators, which need not be trusted
 ///
@@ -40,20 +43,31 @@ pub(crate) struct Arguments {
     cluster: NewCluster,
 }
 
+fn list_claims(source: &Source) -> Vec<ScheduleClaim> {
+    match source {
+        Source::Backup(backup) => ScheduleClaim::list_for_backup(backup),
+        Source::Validator(cluster) => {
+            let config = cluster.query_running_config(SCHEDULE_TIMEOUT);
+            let rules = config.unwrap_or_else(|_| cluster.get_config()).rules;
+            vec![ScheduleClaim::from_schedule(source.format_name(), rules)]
+        }
+    }
+}
+
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     // No header hash covers the settings in a backup.
     let read_settings = || Ok(Some(Default::default()));
-    let import = arguments
+    let mut import = arguments
         .cluster
         .prepare_import(&arguments.directory, read_settings)?;
-    let runtime = tokio::runtime::Runtime::new()?;
-    let backups = arguments
-        .backups
-        .into_iter()
-        .map(|location| Backup::open(runtime.handle().clone(), location).map(Source::Backup));
+    // The threads that copy the validators' logs may use it until the process exits.
+    let runtime = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
+    let backups = arguments.backups.into_iter().map(|location| {
+        Backup::open(runtime.handle().clone(), location).map(|backup| Source::Backup(backup.into()))
+    });
     let validators = arguments.validators.iter().map(|bundle| {
         ClusterReader::open(runtime.handle().clone(), bundle, arguments.timeout)
-            .map(Source::Validator)
+            .map(|cluster| Source::Validator(cluster.into()))
     });
     let mut sources = Vec::new();
     for result in backups.chain(validators) {
@@ -63,6 +77,8 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         }
     }
     ensure!(!sources.is_empty(), "no source can be opened");
+    import.evidence.claims = sources.iter().flat_map(list_claims).collect();
+    import.evidence.is_untrusted = true;
     let selector = Selector {
         height: arguments.height,
         header_hash: Some(arguments.trusted_header_hash),

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use kiroa_backup::{Backup, Location, Selector, Source};
 use kiroa_types::Hash;
 
-use super::snapshot::NewCluster;
+use super::snapshot::{NewCluster, ScheduleClaim};
 
 /// Create a cluster from a backup, at any height that it covers
 ///
@@ -84,10 +84,12 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         height: arguments.height,
         header_hash: arguments.trusted_header_hash,
     };
-    let import = arguments.cluster.prepare_import(directory, read_settings)?;
+    let mut import = arguments.cluster.prepare_import(directory, read_settings)?;
+    import.evidence.claims = ScheduleClaim::list_for_backup(&backup);
+    import.evidence.is_untrusted = selector.header_hash.is_some();
     import.assemble_cluster(
         runtime.handle(),
-        &[Source::Backup(backup)],
+        &[Source::Backup(backup.into())],
         selector,
         arguments.json,
     )

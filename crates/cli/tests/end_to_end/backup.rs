@@ -1,6 +1,7 @@
 //! `kiroa backup`, `kiroa restore` and `kiroa join`.
 
 mod damage;
+mod integrity;
 mod join;
 mod s3;
 mod schedule;

@@ -208,7 +208,7 @@ fn validator_joins_with_only_trusted_header_hashes() {
         &mut create_snapshot_command(&source, &format!("verify {flag}")),
         "but the trusted header hash is",
     );
-    let import = create_snapshot_command(&source, &format!("import {snapshot_flag}"));
+    let import = create_snapshot_command(&source, &format!("import --rules 1 {snapshot_flag}"));
     let mut fixture =
         Fixture::create_with_command(Vector::load("dense"), import, "--shards 1 --partitions 2");
     drop(source);

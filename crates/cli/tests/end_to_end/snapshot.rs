@@ -77,6 +77,10 @@ impl ExportedFile {
             command.arg(format!("--{}", field.replace('_', "-")));
             command.arg(summary[field].to_string().trim_matches('"'));
         }
+        // Only a header file has the schedule.
+        if subcommand.starts_with("import") {
+            command.args(["--rules", "1"]);
+        }
         command.arg("--file");
         command.arg(path);
         command
@@ -368,6 +372,15 @@ pub(crate) fn submit_until_truncation(fixture: &Fixture) {
             crate::backup::find_retained_height(fixture, node) > Some(2)
         });
     }
+}
+
+#[test]
+fn failed_split_export_leaves_no_directory() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let mut command = create_export_command(&fixture);
+    command.args(["--split", "--height", "1"]);
+    assert_refused(&mut command, "above the committed height 0");
+    assert!(!fixture.directory.path().join("state.snapshot").exists());
 }
 
 #[test]

@@ -58,7 +58,10 @@ pub fn fetch_header(
     first_height: u64,
 ) -> Result<CommittedHeader, SnapshotError> {
     let find_header = |piece: &TransferPiece| match piece {
-        TransferPiece::Headers { headers, .. } => headers.first().copied(),
+        TransferPiece::Headers { headers, .. } => headers
+            .first()
+            .copied()
+            .filter(|it| it.get_height() == first_height),
         _ => None,
     };
     let request = TransferRequest::Headers { first_height };
@@ -370,7 +373,8 @@ impl<'a> Spool<'a> {
             version: header.version,
             read_write_set,
         };
-        let result: Result<_> = rebuild.write_records(segments, writer);
+        let result: Result<_> =
+            rebuild.write_records(segments, &mut |it| writer.append_records(it));
         result.map_err(|error| self.report_failure(error))
     }
 }
@@ -423,4 +427,43 @@ pub(super) fn download_partitions(
         spool.fetch_logged_blocks(header.version)?;
     }
     Ok(header)
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::Hash;
+
+    use super::*;
+
+    /// Answers every request with the header of height 0.
+    struct GenesisSource;
+
+    impl PieceSource for GenesisSource {
+        fn fetch_piece(
+            &self,
+            _: u16,
+            _: TransferRequest,
+            is_usable: &dyn Fn(&TransferPiece) -> bool,
+        ) -> Result<TransferPiece, String> {
+            let piece = TransferPiece::Headers {
+                first_height: 0,
+                committed_height: 9,
+                headers: vec![CommittedHeader {
+                    header: Header::from_genesis_root(Hash::ZERO),
+                    subtree_root: SubtreeRoot::Empty,
+                }],
+            };
+            Some(piece).filter(is_usable).ok_or("unusable".to_owned())
+        }
+
+        fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
+            Ok(ExportTarget::Committed(9))
+        }
+    }
+
+    #[test]
+    fn header_of_another_height_is_refused() {
+        assert!(fetch_header(&GenesisSource, 0, 0).is_ok());
+        assert!(fetch_header(&GenesisSource, 0, 1).is_err());
+    }
 }

@@ -5,7 +5,7 @@ use kiroa_trie::{Layout, SegmentRange, StoreBuilder};
 use kiroa_types::{StateVersion, SubtreeRoot};
 use rayon::prelude::*;
 
-use super::{ranges::RootFolder, writer::SnapshotWriter};
+use super::ranges::RootFolder;
 use crate::{RangeRecords, StorageError};
 
 /// Size of the segments that are rebuilt together, unless one stripe has more.
@@ -13,6 +13,9 @@ const REBUILT_BYTES: usize = 128 << 20;
 
 /// Size of the write sets that are applied together.
 const APPLIED_BYTES: usize = 4 << 20;
+
+/// Receives packed records in key order.
+type RecordSink<'a> = dyn FnMut(&[u8]) -> Result<(), StorageError> + 'a;
 
 /// The records of one partition at `version`, from its segments and the write sets between their
 /// heights and that version's.
@@ -24,12 +27,12 @@ pub(super) struct Rebuild<F> {
 }
 
 impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
-    /// Appends the records to `writer`, and returns their root. `segments` must cover the partition
+    /// Passes the records to `append_records`, and returns their root. `segments` must cover the partition
     /// in key order, and each must be within one stripe.
     pub(super) fn write_records(
         mut self,
         segments: impl Iterator<Item = Result<RangeRecords, E>>,
-        writer: &mut SnapshotWriter,
+        append_records: &mut RecordSink<'_>,
     ) -> Result<SubtreeRoot, E> {
         let stripe_ends = Vec::from_iter(self.layout.list_stripe_ranges().map(SegmentRange::last));
         let last_prefix = self.layout.get_partition_range().last();
@@ -41,7 +44,7 @@ impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
             group.push(segment);
             if end == last_prefix || (byte_count >= REBUILT_BYTES && stripe_ends.contains(&end)) {
                 let builder = self.rebuild_group(&mut group)?;
-                self.write_group(builder, &group, &mut folder, writer)?;
+                self.write_group(builder, &group, &mut folder, append_records)?;
                 (group, byte_count) = (Vec::new(), 0);
             }
         }
@@ -54,13 +57,13 @@ impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
         builder: StoreBuilder,
         group: &[RangeRecords],
         folder: &mut RootFolder,
-        writer: &mut SnapshotWriter,
+        append_records: &mut RecordSink<'_>,
     ) -> Result<(), StorageError> {
         let store = builder.finish(self.version)?;
         for &RangeRecords { range, .. } in group {
             let records = store.export_range(self.version, range)?;
             folder.push_root(range, kiroa_trie::hash_records(range, &records)?);
-            writer.append_records(&records)?;
+            append_records(&records)?;
         }
         Ok(())
     }

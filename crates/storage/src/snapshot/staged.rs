@@ -5,7 +5,7 @@ use std::{fs, io, path::PathBuf};
 
 use bytes::Bytes;
 use kiroa_trie::Layout;
-use kiroa_types::{Header, Partitioning, Rules, SubtreeRoot, limits::MAX_PARTITIONS};
+use kiroa_types::{Header, Partitioning, Rules, StateVersion, SubtreeRoot, limits::MAX_PARTITIONS};
 
 use super::{
     Metadata, Snapshot, SnapshotError, SnapshotFile, check_root, get_partition_path,
@@ -22,6 +22,16 @@ pub struct StagedSnapshot {
     metadata: Metadata,
     /// The root of the file of each key byte that has one.
     roots: Vec<Option<SubtreeRoot>>,
+}
+
+fn create_rebuild<F>(key_byte: u8, version: StateVersion, read_write_set: F) -> Rebuild<F> {
+    let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
+    let layout = Layout::new(partitioning, key_byte.into(), STRIPE_COUNT);
+    Rebuild {
+        layout: layout.expect("each key byte is a partition"),
+        version,
+        read_write_set,
+    }
 }
 
 impl StagedSnapshot {
@@ -93,18 +103,22 @@ impl StagedSnapshot {
         segments: impl Iterator<Item = Result<RangeRecords, E>>,
         read_write_set: impl FnMut(u64) -> Result<Bytes, E>,
     ) -> Result<(), E> {
-        let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
-        let layout = Layout::new(partitioning, key_byte.into(), STRIPE_COUNT);
-        let rebuild = Rebuild {
-            layout: layout.expect("each key byte is a partition"),
-            version: self.metadata.header.version,
-            read_write_set,
-        };
+        let rebuild = create_rebuild(key_byte, self.metadata.header.version, read_write_set);
         let mut writer = SnapshotWriter::create(&self.get_path(key_byte))?;
-        let root = rebuild.write_records(segments, &mut writer)?;
+        let root = rebuild.write_records(segments, &mut |it| writer.append_records(it))?;
         writer.finish(self.metadata.clone(), key_byte.into())?;
         self.roots[usize::from(key_byte)] = Some(root);
         Ok(())
+    }
+
+    /// Returns the root that [`Self::write_file`] would get at `version`, but writes nothing.
+    pub fn hash_segments<E: From<StorageError>>(
+        key_byte: u8,
+        version: StateVersion,
+        segments: impl Iterator<Item = Result<RangeRecords, E>>,
+        read_write_set: impl FnMut(u64) -> Result<Bytes, E>,
+    ) -> Result<SubtreeRoot, E> {
+        create_rebuild(key_byte, version, read_write_set).write_records(segments, &mut |_| Ok(()))
     }
 
     /// Returns the snapshot, whose records have its header's state root. Every file must exist.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use kiroa_backup::query_running_config;
 use kiroa_config::Cluster;
 use kiroa_recovery::{ExportOptions, ExportSource};
 use kiroa_storage::{Export, ExportLayout, NewFile, Progress, Snapshot, SnapshotError};
@@ -114,9 +115,10 @@ impl Arguments {
         export.write_snapshot()?;
         let summary = Summary::from_snapshot(&Snapshot::open(&self.file)?);
         if let Some(mut output) = header_file {
+            let config = runtime.block_on(query_running_config(source.client(), self.timeout))?;
             let content = serde_json::to_string(&HeaderFile {
                 summary: &summary,
-                settings: Some(ClusterSettings::from_config(&config)),
+                settings: Some(ClusterSettings::from_config(&config, &self.directory)),
             })?;
             let path = output.path().to_owned();
             writeln!(output.file, "{content}")

@@ -28,13 +28,18 @@ pub(super) struct Arguments {
 impl Arguments {
     pub(super) fn import_snapshot(&self, report_progress: &Progress<'_>) -> Result<Summary> {
         let opened = self.snapshot.open_snapshot()?;
-        let read_settings = || match &self.snapshot.header {
-            Some(path) => ClusterSettings::read_header_file(path),
-            None => Ok(None),
+        let header_path = self.snapshot.header.as_deref();
+        let settings = header_path.map(ClusterSettings::read_header_file);
+        let claims = match (header_path, &settings) {
+            (Some(path), Some(Ok(Some(settings)))) => settings.list_claims(path.display()),
+            _ => Vec::new(),
         };
-        let import = self
+        let read_settings = || settings.unwrap_or(Ok(None));
+        let mut import = self
             .cluster
             .prepare_import(&self.directory, read_settings)?;
+        import.evidence.claims = claims;
+        import.evidence.is_untrusted = self.snapshot.trusted_header_hash.is_some();
         import.create_cluster(opened, report_progress)
     }
 }

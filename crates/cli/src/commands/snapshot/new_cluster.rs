@@ -16,12 +16,13 @@ use kiroa_backup::{Assembly, Selector, Source, Target};
 use kiroa_config::{Cluster, ClusterSpec};
 use kiroa_ledger::{ChainConfig, Ledger, RecordId};
 use kiroa_storage::{BASE_SNAPSHOT_NAME, FileDisk, Progress, Snapshot};
-use kiroa_types::{Hash, Header, NodeId, Partitioning, Runtime};
+use kiroa_types::{Hash, Header, NodeId, Partitioning, Rules, Runtime};
 use rayon::prelude::*;
 use tokio::runtime::Handle;
 
 use super::{
     run_with_progress,
+    schedule::{ScheduleClaim, ScheduleEvidence},
     settings::{ClusterSettings, SettingsArguments},
     summary::Summary,
     trusted::OpenedSnapshot,
@@ -49,6 +50,8 @@ pub(crate) struct Import<'a> {
     directory: &'a Path,
     /// Without its base and runtime.
     spec: ClusterSpec,
+    /// The caller adds the claims of the state's sources.
+    pub(crate) evidence: ScheduleEvidence,
     /// Holds the snapshot, if that is not needed once the nodes have their parts.
     assembly_directory: Option<PathBuf>,
 }
@@ -67,21 +70,23 @@ impl NewCluster {
             mut tuning,
             clients,
             rules,
+            ..
         } = self.settings.select_settings(read_settings)?;
         tuning.apply_overrides(spec.tuning);
         spec.tuning = tuning;
         spec.clients = clients;
-        match self.layout.rules.clone().or(rules) {
-            Some(rules) => spec.rules = rules,
-            None => eprintln!(
-                "assuming rules 1 at every height; pass --rules if the chain has scheduled others"
-            ),
-        }
+        spec.rules = self.layout.rules.clone().unwrap_or(rules);
+        let is_stated = self.layout.rules.is_some() || self.settings.has_directory();
+        let evidence = ScheduleEvidence {
+            stated_rules: is_stated.then(|| spec.rules.clone()),
+            ..ScheduleEvidence::default()
+        };
         kiroa_node::check_tuning(&spec.tuning)?;
         spec.check_preconditions(directory)?;
         Ok(Import {
             directory,
             spec,
+            evidence,
             assembly_directory: None,
         })
     }
@@ -130,6 +135,16 @@ fn stage_partitions(
 }
 
 impl Import<'_> {
+    /// Selects the schedule of a chain of `runtime` that `state_rules` have brought to `height`.
+    fn select_rules(&mut self, runtime: &str, state_rules: &Rules, height: u64) -> Result<()> {
+        // The nodes of another runtime compare the rules at their first start.
+        if runtime == Ledger.name() {
+            self.spec.rules = self.evidence.select_rules(state_rules, height)?;
+            self.evidence.stated_rules = Some(self.spec.rules.clone());
+        }
+        Ok(())
+    }
+
     /// Writes the cluster with each state node's part of `snapshot` in its data directory.
     fn write_cluster(&self, snapshot: &Snapshot, report_progress: &Progress<'_>) -> Result<()> {
         let (staging_directory, staged) = (self.directory.join(STAGING_DIRECTORY), OnceCell::new());
@@ -186,15 +201,15 @@ impl Import<'_> {
             partitioning.partition_count()
         );
         snapshot.verify(&trusted_header, report_progress)?;
-        spec.runtime = (summary.runtime.take()).map_or_else(|| infer_runtime(&snapshot), Ok)?;
-        // The nodes of another runtime compare the rules at their first start.
-        if let Some(rules) = snapshot
-            .get_rules()
-            .filter(|_| spec.runtime == Ledger.name())
-        {
-            let result = spec.rules.check_against(rules, summary.height);
-            result.context("pass the chain's schedule as --rules, or import the snapshot with a program that has the chain's rules")?;
-        }
+        let runtime = (summary.runtime.take()).map_or_else(|| infer_runtime(&snapshot), Ok)?;
+        // The releases whose snapshots record no rules have only rules 1.
+        let state_rules = snapshot.get_rules().cloned().unwrap_or_else(|| {
+            let claim = ScheduleClaim::from_schedule("the snapshot's release", Rules::default());
+            self.evidence.claims.push(claim);
+            Rules::default()
+        });
+        self.select_rules(&runtime, &state_rules, summary.height)?;
+        self.spec.runtime = runtime;
         self.write_cluster(&snapshot, report_progress)?;
         summary.runtime = Some(self.spec.runtime);
         Ok(summary)
@@ -211,6 +226,12 @@ impl Import<'_> {
     ) -> Result<()> {
         let (directory, path) = (self.directory, self.directory.join(ASSEMBLY_DIRECTORY));
         let target = Target::find(runtime, sources, selector, &path)?;
+        // A refusal must precede the download.
+        self.select_rules(
+            target.get_runtime(),
+            target.get_rules(),
+            target.get_height(),
+        )?;
         kiroa_types::create_durable_directory(&path)
             .with_context(|| format!("cannot create {}", path.display()))?;
         let lock = File::open(&path)?;

@@ -2,14 +2,16 @@
 
 use std::{
     collections::BTreeMap,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Tuning};
 use kiroa_harness::read_text;
-use kiroa_types::Rules;
+use kiroa_types::{Hash, Rules};
 use serde::{Deserialize, Serialize};
+
+use super::schedule::ScheduleClaim;
 
 /// A halt precedes the export that goes back from a wrong block, and must not outlast it.
 const HALT_HEIGHT: &str = "coordinator.halt_height";
@@ -21,7 +23,17 @@ pub(crate) struct ClusterSettings {
     /// The added clients that are not revoked.
     pub(super) clients: BTreeMap<String, ClientRole>,
     /// The whole schedule. A state has only the part up to its height.
-    pub(super) rules: Option<Rules>,
+    #[serde(default)]
+    pub(super) rules: Rules,
+    origin: Option<Origin>,
+}
+
+/// The cluster directory or bundle through which settings were read.
+#[derive(Debug, Serialize, Deserialize)]
+struct Origin {
+    directory: String,
+    cluster_id: Hash,
+    revision: u64,
 }
 
 /// A header file: the fields of `summary`, which all validators share, and the settings of one.
@@ -40,7 +52,8 @@ impl ClusterSettings {
         Ok(file.settings)
     }
 
-    pub(crate) fn from_config(config: &ClusterConfig) -> Self {
+    /// Returns the settings of `config`, which was read through `directory`.
+    pub(crate) fn from_config(config: &ClusterConfig, directory: &Path) -> Self {
         let mut tuning = config.tuning.clone();
         tuning.remove_setting(HALT_HEIGHT);
         let records = config.credentials.iter().filter(|(_, it)| !it.is_revoked());
@@ -48,8 +61,25 @@ impl ClusterSettings {
         Self {
             tuning,
             clients: clients.collect(),
-            rules: Some(config.rules.clone()),
+            rules: config.rules.clone(),
+            origin: path::absolute(directory).ok().map(|directory| Origin {
+                directory: directory.display().to_string(),
+                cluster_id: config.cluster_id,
+                revision: config.revision,
+            }),
         }
+    }
+
+    /// Lists the schedule of these settings of `source`, and that of their origin if this host has a
+    /// later revision of it.
+    pub(super) fn list_claims(&self, source: impl ToString) -> Vec<ScheduleClaim> {
+        let later_claim = self.origin.as_ref().and_then(|origin| {
+            let config = Cluster::open(&origin.directory).ok()?.config;
+            (config.cluster_id == origin.cluster_id && config.revision > origin.revision)
+                .then(|| ScheduleClaim::from_schedule(&origin.directory, config.rules))
+        });
+        let claim = ScheduleClaim::from_schedule(source, self.rules.clone());
+        [claim].into_iter().chain(later_claim).collect()
     }
 }
 
@@ -64,6 +94,10 @@ pub(super) struct SettingsArguments {
 }
 
 impl SettingsArguments {
+    pub(super) fn has_directory(&self) -> bool {
+        self.settings_from.is_some()
+    }
+
     /// Returns the selected settings, and tells the operator which they are.
     pub(super) fn select_settings(
         &self,
@@ -72,12 +106,13 @@ impl SettingsArguments {
         let settings = match &self.settings_from {
             Some(directory) => Some(ClusterSettings::from_config(
                 &Cluster::open(directory)?.config,
+                directory,
             )),
             None => read_settings()?,
         };
         if self.default_settings {
             return Ok(ClusterSettings {
-                rules: settings.and_then(|it| it.rules),
+                rules: settings.map(|it| it.rules).unwrap_or_default(),
                 ..ClusterSettings::default()
             });
         }

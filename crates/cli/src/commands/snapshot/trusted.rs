@@ -19,7 +19,7 @@ pub(super) struct TrustedSnapshot {
     file: PathBuf,
     /// The header hash of the snapshot's height, from a source that you trust, such as consensus
     #[arg(long, value_name = "HEX")]
-    trusted_header_hash: Option<Hash>,
+    pub(super) trusted_header_hash: Option<Hash>,
     /// A header file from an export that you trust
     #[arg(
         long,

@@ -9,18 +9,21 @@ pub(super) fn corrupt_file(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
-/// Changes the last record of the part at `path`, with valid checksums, as a lying source would.
-pub(super) fn forge_part(path: &Path) {
+/// Lets `change_object` change the body and the chunks of the object at `path`, and corrects its checksums.
+pub(super) fn rewrite_object(path: &Path, change_object: impl FnOnce(&mut Vec<u8>, &mut [u8])) {
     let compute_checksum = |parts: &[&[u8]]| kiroa_types::Hash::digest_parts(parts).get_prefix();
     let mut bytes = fs::read(path).unwrap();
     let index_end = 24 + u32::from_le_bytes(bytes[12..16].try_into().unwrap()) as usize;
     let mut chunks = bytes.split_off(index_end);
     type IndexStart = (kiroa_types::HistoryId, String, Vec<(u32, u64)>);
     let (mut start, body) = postcard::take_from_bytes::<IndexStart>(&bytes[24..]).unwrap();
-    let (length, checksum) = start.2.iter_mut().rfind(|(length, _)| *length > 0).unwrap();
-    *chunks.last_mut().unwrap() ^= 1;
-    *checksum = compute_checksum(&[&chunks[chunks.len() - *length as usize..]]);
-    let index = [&postcard::to_stdvec(&start).unwrap(), body].concat();
+    let mut body = body.to_vec();
+    change_object(&mut body, &mut chunks);
+    let mut rest = &chunks[..];
+    for (length, checksum) in &mut start.2 {
+        *checksum = compute_checksum(&[rest.split_off(..*length as usize).unwrap()]);
+    }
+    let index = [postcard::to_stdvec(&start).unwrap(), body].concat();
     let numbers = [&bytes[8..12], &(index.len() as u32).to_le_bytes()].concat();
     let checksum = compute_checksum(&[&numbers, &index]).to_le_bytes();
     fs::write(
@@ -28,6 +31,11 @@ pub(super) fn forge_part(path: &Path) {
         [&bytes[..8], &numbers, &checksum, &index, &chunks].concat(),
     )
     .unwrap();
+}
+
+/// Changes the last record of the part at `path`, with valid checksums, as a lying source would.
+pub(super) fn forge_part(path: &Path) {
+    rewrite_object(path, |_, chunks| *chunks.last_mut().unwrap() ^= 1);
 }
 
 fn truncate_file(path: &Path) {
@@ -40,7 +48,7 @@ fn remove_file(path: &Path) {
 }
 
 /// Backs up heights 2 to 6 with one base, and log objects that end at 2, 4 and 6.
-fn create_backup() -> Fixture {
+pub(super) fn create_backup() -> Fixture {
     let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
     for height in [2, 4, 6] {
         back_up_prefix(&fixture, height, "");
@@ -156,7 +164,7 @@ fn damaged_truncated_or_foreign_backup_is_refused_with_its_cause() {
         &mut create_restore_command(&location, "--list"),
         "head is damaged",
     );
-    assert_creates_height(create_restore_command(&location, "--height 3"), 3);
+    assert_creates_height(create_restore_command(&location, "--height 3 --rules 1"), 3);
 }
 
 #[test]
@@ -174,9 +182,9 @@ fn backup_replaces_its_damaged_end_and_a_restore_falls_back_to_another_base() {
     assert_creates_height(create_restore_command(&location, ""), 9);
 }
 
-#[test]
-fn backup_stops_if_its_history_has_other_blocks_after_a_rollback() {
-    let mut fixture = Fixture::create("dense", "--shards 1 --partitions 1");
+/// Returns a cluster that old disks have taken back to height 0 after its backup of height 1.
+fn roll_back_cluster(layout: &str) -> Fixture {
+    let mut fixture = Fixture::create("dense", layout);
     let (data, copy) = (
         fixture.cluster.directory.join("data"),
         fixture.directory.path().join("copy"),
@@ -189,6 +197,28 @@ fn backup_stops_if_its_history_has_other_blocks_after_a_rollback() {
         .and_then(|()| fs::rename(&copy, &data))
         .unwrap();
     fixture.start_all_nodes();
+    fixture
+}
+
+#[test]
+fn gap_does_not_hide_other_blocks_after_a_rollback() {
+    let fixture = roll_back_cluster(&format!("--shards 1 --partitions 1 {SHORT_LOG}"));
+    let mut blocks = fixture.vector.blocks.clone();
+    blocks[0] = Vector::load("tiny").blocks.remove(0);
+    for height in 1..=10 {
+        run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks[..height])));
+    }
+    let replica = fixture.cluster.config.list_state_nodes()[0];
+    wait_until("the log is truncated", || {
+        find_retained_height(&fixture, replica) > Some(2)
+    });
+    let cause = "the cluster's block of height 1 differs from the backup's";
+    assert_refused(&mut create_backup_command(&fixture, "--once"), cause);
+}
+
+#[test]
+fn backup_stops_if_its_history_has_other_blocks_after_a_rollback() {
+    let fixture = roll_back_cluster("--shards 1 --partitions 1");
     let cause = "the cluster has committed height 0, below the backup's 1";
     assert_refused(&mut create_backup_command(&fixture, "--once"), cause);
 

@@ -162,3 +162,49 @@ fn killed_join_resumes_without_the_pieces_that_it_has() {
         fixture.vector.expected[5]["state_root"]
     );
 }
+
+#[test]
+fn join_continues_from_its_second_validator_after_that_has_dropped_the_blocks() {
+    let layout = format!("--shards 1 --partitions 1 {SHORT_LOG}");
+    let (silent, mut second) = (
+        Fixture::create("dense", &layout),
+        Fixture::start("dense", &layout),
+    );
+    let location = get_location(&second);
+    back_up_prefix(&second, 1, "");
+    corrupt_file(&list_files(&location.join("segments"))[0]);
+    let (header_hash, directory) = (get_header_hash(&second), TempDir::new().unwrap());
+    let sources = [
+        ("--backup", location.as_path()),
+        ("--validator", &silent.cluster.directory.clone()),
+        ("--validator", &second.cluster.directory.clone()),
+    ];
+    let create_command = |sources: &[(&str, &Path)]| {
+        let mut command = create_join_command(&header_hash, sources);
+        command.args(["--json", "--timeout", "1h", "--dir"]);
+        command.arg(directory.path());
+        command
+    };
+    // The join gets the header from the backup, and then waits for the silent validator.
+    let join = Process(create_command(&sources).spawn().unwrap());
+    for height in [2, 10] {
+        (2..=height).for_each(|height| second.submit_prefix(height));
+        wait_until("the join has copied the second validator's log", || {
+            let paths = list_files(&directory.path().join("state.partial"));
+            let suffix = format!("-{height:012}");
+            paths
+                .iter()
+                .any(|it| it.to_str().unwrap().ends_with(&suffix))
+        });
+    }
+    drop(join);
+    // A restart ends the holds on the log.
+    second.supervisor.kill_nodes(second.list_nodes()).unwrap();
+    second.start_all_nodes();
+    let replica = second.cluster.config.list_state_nodes()[0];
+    wait_until("the log is truncated", || {
+        find_retained_height(&second, replica) > Some(2)
+    });
+    let summary = parse_lines(&run_successfully(&mut create_command(&sources[2..]))).remove(0);
+    assert_eq!(summary["header_hash"], header_hash);
+}

@@ -72,6 +72,8 @@ impl S3Server {
                 &*format!("http://127.0.0.1:{}", self.ports.base_port),
             ),
             ("AWS_ALLOW_HTTP", "true"),
+            // A plaintext endpoint needs no CA certificates.
+            ("SSL_CERT_FILE", "/dev/null"),
             ("AWS_REGION", "us-east-1"),
             ("AWS_ACCESS_KEY_ID", "test-key"),
             ("AWS_SECRET_ACCESS_KEY", "test-secret"),
@@ -135,6 +137,10 @@ fn backup_in_an_s3_server_outlasts_its_pause_expires_and_is_restored_and_joined(
             .unwrap(),
     );
     wait_for_heights("1 to 1");
+    assert_refused(
+        &mut create_backup(&format!("--once --to {LOCATION}")),
+        "another `kiroa backup` is writing to",
+    );
     server.send_signal(rustix::process::Signal::STOP);
     fixture.submit_prefix(4);
     server.send_signal(rustix::process::Signal::CONT);

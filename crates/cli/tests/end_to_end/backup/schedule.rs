@@ -1,27 +1,55 @@
 //! A restored cluster keeps the rules that are scheduled above its height.
 
-use std::fs;
+use super::{damage::corrupt_file, *};
+use crate::uploads::{create_replay, format_lineage_flag};
 
-use super::{back_up_prefix, create_restore_command, get_location};
-use crate::fixture::{Fixture, Vector, create_command, run_successfully};
+const LAYOUT: &str = "--shards 1 --partitions 1";
+const SCHEDULE: &str = "1,2@9";
+const WORKLOAD: &str = "--genesis genesis.json --blocks blocks.bin --workload adversarial \
+    --accounts 200 --signers 200 --block-count 10 --transactions 200";
 
-#[test]
-fn restore_and_import_keep_rules_that_were_scheduled_after_the_base_p1() {
-    let layout = "--shards 1 --partitions 1";
-    let fixture = Fixture::start("dense", layout);
-    back_up_prefix(&fixture, 2, "");
-    // "Change an existing chain" of docs/administration.md.
+/// Follows "Change an existing chain" of docs/administration.md, up to the restarts.
+fn schedule_rules(fixture: &Fixture) {
     let config_path = fixture.cluster.directory.join("cluster.toml");
     let text = fs::read_to_string(&config_path).unwrap();
-    fs::write(&config_path, format!("rules = \"1,2@9\"\n{text}")).unwrap();
+    fs::write(&config_path, format!("rules = \"{SCHEDULE}\"\n{text}")).unwrap();
     run_successfully(&mut fixture.create_command("cluster update"));
-    back_up_prefix(&fixture, 4, "");
+}
+
+/// Exports through `bundle`, and returns the flags that name the files.
+fn export_snapshot(fixture: &Fixture, bundle: &Path) -> String {
     let files = format!(
         "--file {0}/state.snapshot --header {0}/header.json",
         fixture.directory.path().display()
     );
-    let mut export = create_command(&format!("snapshot export {files} --dir"));
-    run_successfully(export.arg(&fixture.cluster.directory));
+    run_successfully(create_command(&format!("snapshot export {files} --dir")).arg(bundle));
+    files
+}
+
+fn get_created_rules(command: Command) -> String {
+    let created = Fixture::create_with_command(Vector::load("dense"), command, LAYOUT);
+    created.cluster.config.rules.to_string()
+}
+
+/// Asserts that the command is refused with `cause` and creates nothing, unless it has `--rules`.
+#[track_caller]
+fn assert_needs_schedule(create_command: impl Fn() -> Command, cause: &str) {
+    let directory = TempDir::new().unwrap();
+    let output = assert_refused(create_command().arg("--dir").arg(directory.path()), cause);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--rules"));
+    assert_eq!(list_files(directory.path()), [] as [PathBuf; 0]);
+    let mut command = create_command();
+    command.args(["--rules", SCHEDULE]);
+    assert_eq!(get_created_rules(command), SCHEDULE);
+}
+
+#[test]
+fn restore_and_import_keep_rules_that_were_scheduled_after_the_base_p1() {
+    let fixture = Fixture::start("dense", LAYOUT);
+    back_up_prefix(&fixture, 2, "");
+    schedule_rules(&fixture);
+    back_up_prefix(&fixture, 4, "");
+    let files = export_snapshot(&fixture, &fixture.cluster.directory);
 
     let settings_flag = format!("--settings-from {}", fixture.cluster.directory.display());
     for (flags, expected) in [
@@ -34,8 +62,130 @@ fn restore_and_import_keep_rules_that_were_scheduled_after_the_base_p1() {
             create_restore_command(&get_location(&fixture), flags),
             create_command(&format!("snapshot import {files} {flags}")),
         ] {
-            let restored = Fixture::create_with_command(Vector::load("dense"), command, layout);
-            assert_eq!(restored.cluster.config.rules.to_string(), expected);
+            assert_eq!(get_created_rules(command), expected);
         }
     }
+}
+
+#[test]
+fn restore_with_a_damaged_head_needs_the_schedule() {
+    let fixture = Fixture::start("dense", LAYOUT);
+    back_up_prefix(&fixture, 2, "");
+    schedule_rules(&fixture);
+    back_up_prefix(&fixture, 4, "");
+    corrupt_file(&get_location(&fixture).join("head"));
+    let create_restore = || create_restore_command(&get_location(&fixture), "--height 3");
+    assert_needs_schedule(create_restore, "no source has the rules schedule");
+}
+
+#[test]
+fn trusted_header_hash_does_not_confirm_a_scheduled_change() {
+    let fixture = Fixture::start("dense", &format!("{LAYOUT} --rules {SCHEDULE}"));
+    back_up_prefix(&fixture, 2, "");
+    let files = export_snapshot(&fixture, &fixture.cluster.directory);
+    let hash = fixture.get_status()["header_hash"].clone();
+    let (location, directory) = (get_location(&fixture), &fixture.cluster.directory);
+    for arguments in [
+        format!("restore --from {}", location.display()),
+        format!("join --backup {}", location.display()),
+        format!("join --validator {}", directory.display()),
+        format!("snapshot import {files} --default-settings"),
+    ] {
+        let arguments = format!(
+            "{arguments} --trusted-header-hash {}",
+            hash.as_str().unwrap()
+        );
+        let cause = "has rules 1,2@9, which the trusted header hash of height 2 does not cover";
+        assert_needs_schedule(|| create_command(&arguments), cause);
+    }
+    let (file, _) = files.split_once("--header").unwrap();
+    let arguments = format!(
+        "snapshot import {file} --trusted-header-hash {}",
+        hash.as_str().unwrap()
+    );
+    assert_needs_schedule(
+        || create_command(&arguments),
+        "no source has the rules schedule",
+    );
+}
+
+#[test]
+fn backup_export_and_join_learn_the_schedule_that_their_bundle_lacks() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    let bundle = fixture.directory.path().join("stale");
+    run_successfully(
+        Command::new("cp")
+            .arg("-a")
+            .args([&add_backup_client(&fixture), &bundle]),
+    );
+    schedule_rules(&fixture);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.start_all_nodes();
+    let mut backup = create_command("backup --once --dir");
+    run_successfully(backup.arg(&bundle).arg("--to").arg(get_location(&fixture)));
+    let files = export_snapshot(&fixture, &bundle);
+    for command in [
+        create_restore_command(&get_location(&fixture), ""),
+        create_command(&format!("snapshot import {files}")),
+    ] {
+        assert_eq!(get_created_rules(command), SCHEDULE);
+    }
+    let hash = fixture.get_status()["header_hash"].clone();
+    let (bundle, hash) = (bundle.display(), hash.as_str().unwrap());
+    let arguments = format!("join --validator {bundle} --trusted-header-hash {hash}");
+    assert_needs_schedule(|| create_command(&arguments), "has rules 1,2@9");
+}
+
+/// Returns a cluster that has got its schedule after a backup and an export, and their commands.
+fn create_outdated_sources() -> (Fixture, [String; 2]) {
+    let fixture = Fixture::start("dense", LAYOUT);
+    back_up_prefix(&fixture, 2, "");
+    let files = export_snapshot(&fixture, &fixture.cluster.directory);
+    schedule_rules(&fixture);
+    let restore = format!("restore --from {}", get_location(&fixture).display());
+    (fixture, [restore, format!("snapshot import {files}")])
+}
+
+#[test]
+fn source_from_before_the_schedule_is_refused_on_the_host_of_its_cluster_directory() {
+    let (_fixture, commands) = create_outdated_sources();
+    for arguments in commands {
+        assert_needs_schedule(|| create_command(&arguments), "cluster has rules 1,2@9");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing on this host has the schedule")]
+fn source_from_before_the_schedule_is_refused_on_another_host() {
+    let (fixture, [restore, _]) = create_outdated_sources();
+    fs::remove_file(fixture.cluster.directory.join("cluster.toml")).unwrap();
+    let mut command = create_command(&format!("{restore} --dir"));
+    let output = command.arg(fixture.directory.path().join("new")).output();
+    assert!(
+        !output.unwrap().status.success(),
+        "known issue: nothing on this host has the schedule"
+    );
+}
+
+#[test]
+fn replay_without_a_header_file_refuses_transactions_of_rules_that_the_cluster_lacks() {
+    let directory = TempDir::new().unwrap();
+    let mut command = create_command(&format!("generate --rules {SCHEDULE} {WORKLOAD}"));
+    run_successfully(command.current_dir(directory.path()));
+    let [genesis, blocks] = ["genesis.json", "blocks.bin"].map(|it| directory.path().join(it));
+    let file = fs::read(blocks).unwrap();
+    let reader = kiroa_types::BlockReader::new(&file[..]).unwrap();
+    let blocks = Vec::from_iter(reader.map(Result::unwrap));
+    let create_fixture = |rules: &str| {
+        let layout = format!("{LAYOUT} --rules {rules}");
+        let mut fixture = Fixture::create_with_genesis(Vector::load("dense"), &genesis, &layout);
+        fixture.start_all_nodes();
+        let command = create_replay(&fixture, &format_lineage_flag(&fixture, &blocks), &[&file]);
+        (fixture, command)
+    };
+    let (fixture, mut command) = create_fixture("1");
+    assert_refused(&mut command, "has a transaction of rules 2");
+    assert_eq!(fixture.get_status()["committed_height"], 0);
+    let (_fixture, mut command) = create_fixture(SCHEDULE);
+    run_successfully(&mut command);
 }

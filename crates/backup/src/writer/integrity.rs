@@ -1,0 +1,197 @@
+//! Comparing the writer's catalog with the store, and acting on what differs or is damaged.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use super::BackupWriter;
+use crate::{
+    BackupError,
+    base::BaseIndex,
+    base_check::BaseCheck,
+    catalog::{Catalog, Head, separate_damage},
+    error::Result,
+    log::LogIndex,
+};
+
+/// The pause between two listings is this many times as long as a listing.
+const LISTING_PAUSE_FACTOR: u32 = 50;
+
+impl BackupWriter {
+    /// Lists the location, and continues from what it has.
+    pub(super) fn reload_catalog(&mut self) -> Result<()> {
+        let start = Instant::now();
+        self.next_listing_at = start;
+        self.store.restore_lock()?;
+        self.has_head = separate_damage(self.store.read_object::<Head>(Head::NAME))?.is_ok();
+        let catalog = Catalog::load(&self.store)?;
+        if !catalog.has_equal_objects(&self.catalog) {
+            let lost_count = self.catalog.log.difference(&catalog.log).count()
+                + self.catalog.parts.difference(&catalog.parts).count();
+            if lost_count > 0 {
+                tracing::warn!(lost_count, "objects of the backup are gone");
+                self.metrics.0.lock().error_count += 1;
+            }
+            for cause in catalog.bases.values().filter_map(|it| it.as_ref().err()) {
+                tracing::warn!(cause, "a base is unusable");
+            }
+            (self.catalog, self.log_end) = (catalog, None);
+            (self.pending_base, self.base_check, self.confirmed_height) = (None, None, None);
+            (self.polled_at, self.log_current_at) = (None, None);
+            let result = self.find_log_end();
+            self.update_metrics();
+            // The next listing must differ too.
+            result.inspect_err(|_| self.catalog = Catalog::default())?;
+        }
+        self.next_listing_at = Instant::now() + start.elapsed() * LISTING_PAUSE_FACTOR;
+        Ok(())
+    }
+
+    /// Sets `log_end`. It quarantines the damaged objects at the end, whose blocks are then fetched again.
+    fn find_log_end(&mut self) -> Result<()> {
+        while let Some(&name) = self.catalog.log.iter().max_by_key(|it| it.last_height) {
+            match separate_damage(self.store.read_object::<LogIndex>(&name.to_string()))? {
+                Ok(batch) => {
+                    batch
+                        .body
+                        .check_shape(&self.store, name, batch.chunks.len())?;
+                    self.log_end = Some(batch.body.get_last_header().clone());
+                    break;
+                }
+                Err(cause) => tracing::warn!(cause, "replacing the last object of the log"),
+            }
+            self.store.quarantine_object(&name.to_string())?;
+            self.catalog.log.remove(&name);
+        }
+        Ok(())
+    }
+
+    /// Quarantines the object that `error` reports as damaged, so that nothing lists it as restorable.
+    fn quarantine_damage(&mut self, error: &BackupError) -> Result<()> {
+        if let BackupError::Damaged { path, .. } = error
+            && let Some(name) = path.strip_prefix(&self.store.format_path(""))
+        {
+            self.store.quarantine_object(name)?;
+            self.reload_catalog()?;
+        }
+        Ok(())
+    }
+
+    /// Removes `base`, whose records are wrong although their checksums are right.
+    fn discard_base(&mut self, base: &BaseIndex) -> Result<()> {
+        let parts = self.catalog.parts.iter();
+        let parts = parts.filter(|it| it.base_height == base.height);
+        let names = Vec::from_iter(parts.map(ToString::to_string));
+        if self.catalog.bases.contains_key(&base.height) {
+            for name in [BaseIndex::format_name(base.height)].iter().chain(&names) {
+                self.store.quarantine_object(name)?;
+            }
+        } else {
+            self.store.delete_objects(names)?;
+        }
+        self.reload_catalog()
+    }
+
+    /// Returns whether `base` has passed its check, which this begins or awaits until the next log
+    /// object is due.
+    pub(super) fn confirm_base(&mut self, base: &BaseIndex) -> Result<bool> {
+        if self.confirmed_height == Some(base.height) {
+            return Ok(true);
+        }
+        let check = self.base_check.take();
+        let check = check.filter(|it| it.base.parts == base.parts);
+        let check = check.unwrap_or_else(|| {
+            let (log, max_rate) = (self.catalog.log.clone(), self.options.max_base_rate);
+            BaseCheck::start(&self.store, base.clone(), log, max_rate)
+        });
+        let error = match check.wait_for_result(self.get_log_delay()) {
+            None => {
+                self.base_check = Some(check);
+                return Ok(false);
+            }
+            Some(Ok(())) => {
+                // What follows relies on the other objects too.
+                self.confirmed_height = Some(base.height);
+                self.reload_catalog()?;
+                return Ok(self.confirmed_height.is_some());
+            }
+            Some(Err(error)) => error,
+        };
+        match &error {
+            BackupError::Damaged { .. } => self.quarantine_damage(&error)?,
+            BackupError::Invalid(_) | BackupError::Snapshot(_) => self.discard_base(base)?,
+            _ => {}
+        }
+        Err(error)
+    }
+
+    /// Reads one object again. Returns whether it was intact.
+    pub(super) fn scrub_object(&mut self) -> Result<bool> {
+        let latest_height = self.find_latest_base().map_or(0, |base| base.height);
+        match (self.scrubber).check_next_object(&self.store, &self.catalog, latest_height) {
+            Err(error @ BackupError::Damaged { .. }) => {
+                tracing::warn!(%error, "quarantining an object");
+                self.quarantine_damage(&error).map(|()| false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Deletes what the retention no longer needs, the bases that are replaced, and the parts of
+    /// abandoned ones. Returns `false` while it checks the base that must replace earlier ones.
+    pub(super) fn delete_expired_objects(&mut self) -> Result<bool> {
+        let cutoff = SystemTime::now().checked_sub(self.options.retention);
+        let min_height = cutoff.map_or(0, |cutoff| self.catalog.find_retained_height(cutoff));
+        if self.catalog.has_objects_below(min_height)
+            && let Some(Ok(base)) = self.catalog.bases.get(&min_height).cloned()
+            && !self.confirm_base(&base)?
+        {
+            return Ok(false);
+        }
+        (self.confirmed_height, self.base_check) = (None, None);
+        let covered_heights = self.catalog.list_covered_heights();
+        let Catalog { log, parts, bases } = &mut self.catalog;
+        let is_obsolete = |height: &u64, base: &Result<BaseIndex, String>| {
+            *height < min_height
+                || base.is_err() && covered_heights.iter().any(|it| it.contains(height))
+        };
+        // The indexes go first, so that an interruption leaves no base without its parts.
+        let obsolete_bases = bases.iter().filter(|(height, it)| is_obsolete(height, it));
+        let names = obsolete_bases.map(|(&height, _)| BaseIndex::format_name(height));
+        self.store.delete_objects(names.collect())?;
+        bases.retain(|height, base| !is_obsolete(height, base));
+
+        let part_names = parts
+            .iter()
+            .filter(|it| !bases.contains_key(&it.base_height))
+            .map(ToString::to_string);
+        let log_names = log.iter().take_while(|it| it.parent_height < min_height);
+        let log_names = log_names
+            .filter(|it| it.last_height < min_height)
+            .map(ToString::to_string);
+        let names = Vec::from_iter(part_names.chain(log_names));
+        if !names.is_empty() {
+            tracing::info!(
+                object_count = names.len(),
+                min_height,
+                "deleting expired objects"
+            );
+            self.store.delete_objects(names)?;
+            parts.retain(|it| bases.contains_key(&it.base_height));
+            log.retain(|name| name.last_height >= min_height);
+        }
+        Ok(true)
+    }
+
+    /// Scrubs objects until the next log object is due, or one is damaged.
+    pub(super) fn scrub_until_due(&mut self) -> Result<()> {
+        loop {
+            let delay = self.get_log_delay();
+            std::thread::sleep(delay.min(self.scrubber.get_delay()));
+            if self.scrubber.get_delay() > Duration::ZERO
+                || !self.scrub_object()?
+                || self.get_log_delay().is_zero()
+            {
+                return Ok(());
+            }
+        }
+    }
+}

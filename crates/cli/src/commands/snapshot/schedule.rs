@@ -1,0 +1,161 @@
+//! Selecting the rules schedule of a cluster that continues from a state.
+//!
+//! No header hash covers a change that is scheduled above the state's height, and a cluster without
+//! it acknowledges other roots. So nothing is assumed: every available statement must agree.
+
+use std::fmt;
+
+use anyhow::{Context, Result, bail, ensure};
+use kiroa_backup::Backup;
+use kiroa_ledger::Ledger;
+use kiroa_types::Rules;
+
+use super::ClusterSettings;
+
+const ADVICE: &str = "pass the chain's schedule as --rules, such as 1 or 1,2@HEIGHT; `kiroa status --json` of a validator that you trust lists it under `versions`";
+
+/// What one source says about the chain's schedule.
+#[derive(Clone, Debug)]
+pub(crate) struct ScheduleClaim {
+    source: String,
+    rules: Rules,
+    /// The last height that it covers; `None` for a whole schedule.
+    last_height: Option<u64>,
+}
+
+impl ScheduleClaim {
+    /// Returns the claim of `source` that `rules` is the whole schedule.
+    pub(crate) fn from_schedule(source: impl ToString, rules: Rules) -> Self {
+        Self {
+            source: source.to_string(),
+            rules,
+            last_height: None,
+        }
+    }
+
+    /// Lists the claims of the head and the last log object of `backup`. A base may be much older
+    /// than the schedule, so its settings have none.
+    pub(crate) fn list_for_backup(backup: &Backup) -> Vec<Self> {
+        let (location, text) = (backup.get_location(), backup.get_head_settings());
+        let settings = text.and_then(|it| serde_json::from_str::<ClusterSettings>(it).ok());
+        let claims = settings.map(|it| it.list_claims(format!("{location}/head")));
+        let log_claim = backup.find_log_rules().map(|(rules, last_height)| Self {
+            source: format!("the log of {location}"),
+            rules,
+            last_height: Some(last_height),
+        });
+        claims.into_iter().flatten().chain(log_claim).collect()
+    }
+
+    fn agrees_with(&self, rules: &Rules, last_height: u64) -> bool {
+        let last_height = self.last_height.unwrap_or(u64::MAX).min(last_height);
+        self.rules.check_against(rules, last_height).is_ok()
+    }
+}
+
+impl fmt::Display for ScheduleClaim {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} has rules {}", self.source, self.rules)?;
+        self.last_height
+            .map_or(Ok(()), |height| write!(formatter, " up to height {height}"))
+    }
+}
+
+/// What is known about a chain's schedule.
+#[derive(Debug, Default)]
+pub(crate) struct ScheduleEvidence {
+    /// From `--rules` or `--settings-from`. It overrides the claims.
+    pub(super) stated_rules: Option<Rules>,
+    pub(crate) claims: Vec<ScheduleClaim>,
+    /// Whether the operator trusts only a header hash, and not the sources of the claims.
+    pub(crate) is_untrusted: bool,
+}
+
+impl ScheduleEvidence {
+    /// Returns the schedule that continues a state which `state_rules` have brought to `height`.
+    pub(super) fn select_rules(&self, state_rules: &Rules, height: u64) -> Result<Rules> {
+        let check_state = |rules: &Rules| {
+            rules.check_against(state_rules, height).context(
+                "pass the chain's schedule as --rules, or import the snapshot with a program that has the chain's rules",
+            )
+        };
+        if let Some(rules) = &self.stated_rules {
+            return check_state(rules).map(|()| rules.clone());
+        }
+        // The state refutes the others.
+        let claims = self.claims.iter();
+        let claims = Vec::from_iter(claims.filter(|it| it.agrees_with(state_rules, height)));
+        let Some(selected) = claims.iter().find(|it| it.last_height.is_none()) else {
+            let refuted = self.claims.iter().find(|it| it.last_height.is_none());
+            check_state(&refuted.map(|it| it.rules.clone()).unwrap_or_default())?;
+            let causes = String::from_iter(claims.iter().map(|claim| format!(" ({claim})")));
+            bail!("no source has the rules schedule above height {height}{causes}; {ADVICE}");
+        };
+        let rules = &selected.rules;
+        if let Some(other) = claims.iter().find(|it| !it.agrees_with(rules, u64::MAX)) {
+            bail!("{selected}, but {other}; {ADVICE}");
+        }
+        ensure!(
+            !self.is_untrusted || selected.agrees_with(state_rules, u64::MAX),
+            "{selected}, which the trusted header hash of height {height} does not cover; {ADVICE}"
+        );
+        Ledger::from_rules(rules).with_context(|| format!("{selected}; {ADVICE}"))?;
+        eprintln!(
+            "using rules {rules}, as in {}; a change that the chain has scheduled since needs --rules",
+            selected.source
+        );
+        Ok(rules.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Selects the schedule for height 10. A claim is `RULES` or `RULES<=LAST_HEIGHT`.
+    fn select_rules(state_rules: &str, claims: &[&str], is_untrusted: bool) -> Option<String> {
+        let parse_claim = |text: &&str| {
+            let mut fields = text.split("<=");
+            ScheduleClaim {
+                source: "source".to_owned(),
+                rules: fields.next().unwrap().parse().unwrap(),
+                last_height: fields.next().map(|it| it.parse().unwrap()),
+            }
+        };
+        let evidence = ScheduleEvidence {
+            stated_rules: None,
+            claims: claims.iter().map(parse_claim).collect(),
+            is_untrusted,
+        };
+        match evidence.select_rules(&state_rules.parse().unwrap(), 10) {
+            Ok(rules) => Some(rules.to_string()),
+            Err(error) => {
+                assert!(format!("{error:#}").contains("--rules"), "{error:#}");
+                None
+            }
+        }
+    }
+
+    #[test]
+    fn schedule_is_selected_only_if_every_claim_that_the_state_permits_agrees() {
+        let cases: [(&str, &[&str], _, _); _] = [
+            ("1", &[], None, None),
+            ("1", &["1<=20"], None, None),
+            ("1", &["1", "1<=20"], Some("1"), Some("1")),
+            ("1", &["1", "1,2@15<=20"], None, None),
+            ("1", &["1", "1,2@15"], None, None),
+            ("1", &["1,2@15", "1<=20"], None, None),
+            ("1", &["1,2@15", "1<=14"], Some("1,2@15"), None),
+            ("1", &["2", "1"], Some("1"), Some("1")),
+            ("1", &["1,3@15"], None, None),
+            ("1,2@5", &["1"], None, None),
+            ("1,2@5", &["1", "1,2@5"], Some("1,2@5"), Some("1,2@5")),
+        ];
+        for (state_rules, claims, trusted, untrusted) in cases {
+            for (is_untrusted, expected) in [(false, trusted), (true, untrusted)] {
+                let selected = select_rules(state_rules, claims, is_untrusted);
+                assert_eq!(selected.as_deref(), expected, "{claims:?} {is_untrusted}");
+            }
+        }
+    }
+}

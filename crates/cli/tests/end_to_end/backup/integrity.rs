@@ -1,0 +1,182 @@
+//! A backup reports only what its location has, and one process writes there.
+
+use std::time::{Duration, SystemTime};
+
+use super::{
+    damage::{corrupt_file, create_backup, forge_part, rewrite_object},
+    *,
+};
+
+/// Starts a continuous backup, and returns it with the port of its metrics.
+fn start_backup(fixture: &Fixture) -> (Process, PortReservation) {
+    let ports = PortReservation::new(1).unwrap();
+    let address = format!("127.0.0.1:{}", ports.base_port);
+    let arguments = format!("--log-interval 50ms --metrics-address {address}");
+    let mut command = create_backup_command(fixture, &arguments);
+    (Process(command.spawn().unwrap()), ports)
+}
+
+fn wait_for_height_metric(ports: &PortReservation, height: u32) {
+    wait_until(&format!("the backup reports height {height}"), || {
+        read_metric(ports.base_port, "height") == Some(height.into())
+    });
+}
+
+fn wait_for_error(ports: &PortReservation) {
+    wait_until("the backup reports an error", || {
+        read_metric(ports.base_port, "errors_total") > Some(0.0)
+    });
+}
+
+fn get_first_part(location: &Path) -> PathBuf {
+    list_files(&location.join("segments")).remove(0)
+}
+
+#[test]
+fn backup_writes_nothing_while_its_directory_is_gone() {
+    let fixture = create_backup();
+    let (location, detached) = (get_location(&fixture), fixture.directory.path().join("a"));
+    let (backup, ports) = start_backup(&fixture);
+    fixture.submit_prefix(7);
+    wait_for_height_metric(&ports, 7);
+    // A write that has begun may create the directory again, so a file occupies its path.
+    let occupy_path = || {
+        fs::remove_dir_all(&location)
+            .ok()
+            .or(Some(()))
+            .and(fs::write(&location, "").ok())
+    };
+    fs::rename(&location, &detached).unwrap();
+    wait_until("a file has the path", || occupy_path().is_some());
+    wait_for_error(&ports);
+    let error_count = read_metric(ports.base_port, "errors_total").unwrap();
+    fs::remove_file(&location).unwrap();
+    fixture.submit_prefix(9);
+    wait_until("further steps have failed", || {
+        read_metric(ports.base_port, "errors_total") > Some(error_count + 3.0)
+    });
+    assert!(!location.exists());
+    assert_eq!(read_metric(ports.base_port, "height"), Some(7.0));
+
+    fs::rename(&detached, &location).unwrap();
+    wait_for_height_metric(&ports, 9);
+    drop(backup);
+    assert_creates_height(create_restore_command(&location, ""), 9);
+}
+
+#[test]
+fn running_backup_reports_and_replaces_lost_or_damaged_objects() {
+    let remove_log_object = |location: &Path| {
+        fs::remove_file(location.join("log/000000000002-000000000004")).unwrap();
+    };
+    let corrupt_log_object =
+        |location: &Path| corrupt_file(&location.join("log/000000000002-000000000004"));
+    let remove_part = |location: &Path| fs::remove_file(get_first_part(location)).unwrap();
+    let corrupt_part = |location: &Path| corrupt_file(&get_first_part(location));
+    let cases: [&dyn Fn(&Path); _] = [
+        &remove_log_object,
+        &corrupt_log_object,
+        &remove_part,
+        &corrupt_part,
+    ];
+    for damage_backup in cases {
+        let fixture = create_backup();
+        let location = get_location(&fixture);
+        let (backup, ports) = start_backup(&fixture);
+        fixture.submit_prefix(7);
+        wait_for_height_metric(&ports, 7);
+        damage_backup(&location);
+        wait_for_error(&ports);
+        fixture.submit_prefix(8);
+        wait_for_height_metric(&ports, 8);
+        drop(backup);
+        assert_creates_height(create_restore_command(&location, ""), 8);
+    }
+}
+
+#[test]
+fn starting_backup_replaces_a_base_without_its_root() {
+    let fixture = create_backup();
+    let location = get_location(&fixture);
+    forge_part(&get_first_part(&location));
+    let (_backup, ports) = start_backup(&fixture);
+    wait_for_error(&ports);
+    wait_for_coverage(&location, &["2 to 6"]);
+    assert_creates_height(create_restore_command(&location, ""), 6);
+    assert!(location.join("damaged/bases/000000000002").exists());
+}
+
+#[test]
+fn base_without_its_root_is_never_completed() {
+    let fixture = create_backup();
+    let location = get_location(&fixture);
+    // What a kill before the index leaves.
+    fs::remove_file(location.join("bases/000000000002")).unwrap();
+    forge_part(&get_first_part(&location));
+    let mut command = create_backup_command(&fixture, "--once");
+    assert_refused(&mut command, "do not have their root at height 2");
+    assert_refused(&mut create_restore_command(&location, "--list"), "");
+    back_up_prefix(&fixture, 7, "");
+    assert_creates_height(create_restore_command(&location, ""), 7);
+}
+
+#[test]
+fn base_expires_only_after_its_successor_has_passed_a_check() {
+    let fixture = create_backup();
+    let location = get_location(&fixture);
+    back_up_prefix(&fixture, 7, "--base-interval 0s");
+    forge_part(&list_files(&location.join("segments")).pop().unwrap());
+    let mut command = create_backup_command(&fixture, "--once --retention 0s");
+    assert_refused(&mut command, "do not have their root at height 7");
+    assert_creates_height(create_restore_command(&location, ""), 7);
+}
+
+#[test]
+fn single_run_replaces_a_damaged_base_and_the_list_succeeds_again() {
+    let remove_file = |path: &Path| fs::remove_file(path).unwrap();
+    for damage_file in [&corrupt_file as &dyn Fn(&Path), &remove_file] {
+        let fixture = create_backup();
+        let location = get_location(&fixture);
+        damage_file(&get_first_part(&location));
+        back_up_prefix(&fixture, 7, "");
+        run_successfully(&mut create_restore_command(&location, "--list"));
+        assert_creates_height(create_restore_command(&location, "--height 2"), 2);
+    }
+}
+
+#[test]
+fn base_from_the_future_delays_neither_the_next_base_nor_the_expiry() {
+    let fixture = create_backup();
+    let location = get_location(&fixture);
+    rewrite_object(&location.join("bases/000000000002"), |body, _| {
+        let ((height, time), rest) = postcard::take_from_bytes::<(u64, SystemTime)>(body).unwrap();
+        let start = (height, time + Duration::from_secs(90 * 86_400));
+        *body = [&postcard::to_stdvec(&start).unwrap(), rest].concat();
+    });
+    back_up_prefix(&fixture, 7, "--retention 0s");
+    let bases = list_files(&location.join("bases"));
+    assert_eq!(bases, [location.join("bases/000000000007")]);
+}
+
+#[test]
+fn second_backup_is_refused_until_the_first_has_ended() {
+    let fixture = create_backup();
+    let (backup, ports) = start_backup(&fixture);
+    wait_for_height_metric(&ports, 6);
+    let mut command = create_backup_command(&fixture, "--once");
+    assert_refused(&mut command, "another `kiroa backup` is writing to");
+    drop(backup);
+    back_up_prefix(&fixture, 7, "");
+}
+
+#[test]
+fn bundle_of_a_cluster_that_does_not_answer_claims_no_location() {
+    let layout = "--shards 1 --partitions 1";
+    let (stopped, fixture) = (
+        Fixture::create("dense", layout),
+        Fixture::start("dense", layout),
+    );
+    let mut command = stopped.create_command("backup --once --timeout 1s --to");
+    assert_refused(command.arg(get_location(&fixture)), "coordinator");
+    back_up_prefix(&fixture, 1, "");
+}
