@@ -9,10 +9,12 @@ mod read_ahead;
 mod serve;
 mod transfer;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, VotingStatus, are_peers};
-use kiroa_storage::{AcceptOutcome, Identity, StorageError, TransferReceiver, TransferRequest};
+use kiroa_storage::{
+    AcceptOutcome, DamagedDirectory, Identity, StorageError, TransferReceiver, TransferRequest,
+};
 use kiroa_types::{HistoryId, NodeId, PartitionId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
 use peers::Peers;
@@ -260,6 +262,7 @@ impl CatchUp {
         };
         let is_from_parent = peer.get_partition_id() < self.get_partition_id();
         let is_empty = slot.get_voting_status() == VotingStatus::Empty;
+        let damaged_directory = slot.get_repair().and_then(|it| it.directory().cloned());
         let state = slot.get_loaded_mut();
         let is_stalled = state
             .as_ref()
@@ -279,7 +282,10 @@ impl CatchUp {
                 if is_stalled {
                     self.send_message(peer, CatchUpMessage::Delayed { id });
                 }
-                self.serve_peer(peer, id, target, body, state.as_deref())
+                match damaged_directory {
+                    Some(directory) => self.serve_damaged(peer, id, body, directory),
+                    None => self.serve_peer(peer, id, target, body, state.as_deref()),
+                }
             }
             Ok(CatchUpMessage::Delayed { id }) => self.peers.expire_request(now, peer, id),
             // P5: nothing is taken from a reply that this process did not ask for, not even its rules.
@@ -311,10 +317,8 @@ impl CatchUp {
                         .set_empty(peer, matches!(reply, Err(Refusal::Empty)));
                     self.counters.byte_count += bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
-                } else if let Some(state) = state.filter(|_| id == self.repair_id)
-                    && let Ok(Reply::Piece(piece)) = reply
-                {
-                    state.accept_repair(piece);
+                } else if id == self.repair_id {
+                    accept_repair(slot, reply);
                 }
             }
             Ok(CatchUpMessage::StateQuery { id }) => {
@@ -349,14 +353,62 @@ impl CatchUp {
         request: Request,
         state: Option<&LoadedState>,
     ) {
-        let Some(state) =
-            state.filter(|state| self.serving_count < MAX_SERVED_REQUESTS && !state.is_replaying())
-        else {
-            return self
-                .actions
-                .push(CatchUpAction::Send(peer, create_refusal(id)));
+        let Some(state) = state.filter(|state| !state.is_replaying()) else {
+            return self.refuse_request(peer, id);
         };
-        if let Request::Piece(piece) = request {
+        let max_bytes = self.max_reply_bytes;
+        let chain = DurableChain::new(state.chain(), state.storage(), self.epoch);
+        let child = peer
+            .get_partition_id()
+            .filter(|&it| Some(it) != self.get_partition_id());
+        let piece = match request {
+            Request::Piece(piece) => Some(piece),
+            Request::Records { .. } => None,
+        };
+        self.start_serving(peer, id, piece, move || {
+            let mut reply = chain.answer_request(target, request, max_bytes);
+            if let Some(child) = child {
+                reply = reply.and_then(|reply| chain.restrict_reply(reply, child.index));
+            }
+            let source = Some(chain.describe_rules());
+            CatchUpMessage::Reply { id, reply, source }
+        });
+    }
+
+    /// Serves the intact ranges of a `directory` that does not open. The peer verifies them.
+    fn serve_damaged(
+        &mut self,
+        peer: NodeId,
+        id: u64,
+        request: Request,
+        directory: Arc<DamagedDirectory>,
+    ) {
+        let Request::Piece(piece @ TransferRequest::Range { range, version }) = request else {
+            return self.refuse_request(peer, id);
+        };
+        self.start_serving(peer, id, Some(piece), move || {
+            let reply = Ok(Reply::Piece(directory.serve_range(range, version)));
+            let source = None;
+            CatchUpMessage::Reply { id, reply, source }
+        });
+    }
+
+    fn refuse_request(&mut self, peer: NodeId, id: u64) {
+        (self.actions).push(CatchUpAction::Send(peer, create_refusal(id)));
+    }
+
+    /// Starts the job that answers the request `id`, which is for `piece` or for records.
+    fn start_serving(
+        &mut self,
+        peer: NodeId,
+        id: u64,
+        piece: Option<TransferRequest>,
+        create_reply: impl FnOnce() -> CatchUpMessage + Send + 'static,
+    ) {
+        if self.serving_count >= MAX_SERVED_REQUESTS {
+            return self.refuse_request(peer, id);
+        }
+        if let Some(piece) = piece {
             // The peer repeats a slow request and accepts the late reply. A second export of a
             // large segment would only delay the first, and the queries that share its threads.
             let mut served = self.served_pieces.iter();
@@ -367,24 +419,12 @@ impl CatchUp {
         }
         self.serving_count += 1;
         self.counters.served_count += 1;
-        let (epoch, max_bytes) = (self.epoch, self.max_reply_bytes);
-        let chain = DurableChain::new(state.chain(), state.storage(), epoch);
-        let child = peer
-            .get_partition_id()
-            .filter(|&it| Some(it) != self.get_partition_id());
-        let serve = move || {
-            let mut reply = chain.answer_request(target, request, max_bytes);
-            if let Some(child) = child {
-                reply = reply.and_then(|reply| chain.restrict_reply(reply, child.index));
-            }
-            let source = Some(chain.describe_rules());
-            let message = Box::new(CatchUpMessage::Reply { id, reply, source }.into());
-            CatchUpEvent::Served {
-                peer,
-                id,
-                epoch,
-                message,
-            }
+        let epoch = self.epoch;
+        let serve = move || CatchUpEvent::Served {
+            peer,
+            id,
+            epoch,
+            message: Box::new(create_reply().into()),
         };
         self.actions.push(CatchUpAction::Run(Box::new(serve)));
     }
@@ -668,6 +708,18 @@ impl CatchUp {
         self.counters.collect_metrics(metrics);
         let help = "Requests to other replicas that were refused, invalid or unanswered.";
         metrics.add_counter("catch_up_failures", help, self.peers.total_failure_count());
+    }
+}
+
+fn accept_repair(slot: &mut StateSlot, reply: Result<Reply, Refusal>) {
+    if let Some(repair) = slot.get_repair_mut() {
+        match reply {
+            Ok(Reply::Piece(piece)) => repair.accept_piece(piece),
+            Err(Refusal::Empty | Refusal::TargetMissing) => repair.record_refusal(),
+            _ => {}
+        }
+    } else if let (Some(state), Ok(Reply::Piece(piece))) = (slot.get_loaded_mut(), reply) {
+        state.accept_repair(piece);
     }
 }
 

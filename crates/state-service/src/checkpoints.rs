@@ -84,6 +84,8 @@ impl CheckpointPacer {
         );
         checkpoint.next_idle_step_at = now + self.step_interval;
         match progress {
+            // A repair that only checks files holds the log, so it is not paced.
+            CheckpointProgress::Advanced { written_bytes: 0 } => checkpoint.next_idle_step_at = now,
             CheckpointProgress::Advanced { written_bytes } => {
                 checkpoint.written_bytes += written_bytes
             }

@@ -1,69 +1,125 @@
-//! Repeating a load that the device failed, and deciding whether its state may be discarded.
+//! Repeating a load that failed, and deciding whether the replica may give up its files.
 //!
-//! Unlike a wrong checksum, a read error can be transient and can affect several replicas at once.
-//! So the files stay unless the other replicas hold every committed block and can elect a leader.
-//! The same holds for any damage of a sole voter, whose spares and learners may lack its blocks.
+//! A replica that gives them up is a lost disk, and the fault model may already be exhausted by an old
+//! disk that no one has detected. So the files stay unless verified peers hold every committed block.
+//! Only files that are certainly damaged, and so are a lost disk already, may also be given up beside
+//! unverified peers: after a restart of all replicas, none is verified until an election has ended.
+
+mod startup_repair;
 
 use std::{sync::Arc, time::Duration};
 
 use kiroa_protocol::Timestamp;
 use kiroa_storage::StorageError;
-use kiroa_types::{GenesisSource, VoterSet};
+use kiroa_types::GenesisSource;
 
-use crate::{deadlines::Deadlines, error::ReplicaError, survey::PeerSurvey};
+pub(crate) use self::startup_repair::StartupRepair;
+use crate::{
+    deadlines::Deadlines,
+    error::{ReplicaError, Result},
+    survey::PeerSurvey,
+};
 
 /// Time after which the node exits with the read error, so that its supervisor reports it.
-pub(crate) const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time from a load that failed with a read error to the next one.
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// A load that failed with a read error, or with the damage of a sole voter that has peers.
+/// The peers that include a voter of every majority, and so a holder of every committed block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Redundancy {
+    None,
+    /// Peers with a state, which may be an old one.
+    Unverified,
+    Verified,
+}
+
+impl Redundancy {
+    pub(crate) fn from_survey(survey: &PeerSurvey) -> Self {
+        let Some(record) = survey.find_latest_record() else {
+            return Self::None;
+        };
+        let is_in_every_majority = |predicate: fn(&PeerSurvey, u16) -> bool| {
+            let mut sets = record.list_sets();
+            !sets.any(|set| set.has_majority(|voter| !predicate(survey, voter)))
+        };
+        if is_in_every_majority(PeerSurvey::is_verified) {
+            Self::Verified
+        } else if is_in_every_majority(PeerSurvey::has_answer) {
+            Self::Unverified
+        } else {
+            Self::None
+        }
+    }
+
+    /// Returns whether files whose load has failed with `error` may be moved aside (P3).
+    pub(crate) fn permits_quarantine(self, error: &StorageError) -> bool {
+        self == Self::Verified || (self == Self::Unverified && error.is_damage())
+    }
+}
+
+/// A load that failed with a read error, or with the damage of a replica that has peers.
 pub(crate) struct ReadFailure {
     error: StorageError,
     /// The genesis of the failed load, for its repetition.
     pub(crate) genesis: Option<Arc<dyn GenesisSource>>,
+    /// Whether the peers may be only spares and learners, which lack its blocks.
+    may_be_sole_voter: bool,
     /// `None` until the first poll.
     retry_at: Option<Timestamp>,
 }
 
 impl ReadFailure {
-    pub(crate) fn new(error: StorageError, genesis: Option<Arc<dyn GenesisSource>>) -> Self {
+    pub(crate) fn new(
+        error: StorageError,
+        genesis: Option<Arc<dyn GenesisSource>>,
+        may_be_sole_voter: bool,
+    ) -> Self {
         Self {
             error,
             genesis,
+            may_be_sole_voter,
             retry_at: None,
         }
     }
 
-    /// Returns whether to repeat the load. Damage is permanent, so only a read error is retried.
-    pub(crate) fn poll_retry(&mut self, deadlines: &mut Deadlines) -> bool {
+    pub(crate) fn describe_cause(&self) -> String {
+        self.error.to_string()
+    }
+
+    /// Returns whether no load will succeed, so that the replica only waits for its peers.
+    pub(crate) fn is_permanent(&self) -> bool {
+        self.error.is_damage()
+    }
+
+    /// Returns whether to repeat the load. A read error is retried after a delay whatever the peers
+    /// hold, because it may be transient.
+    pub(crate) fn poll_retry(&mut self, deadlines: &mut Deadlines, redundancy: Redundancy) -> bool {
         let retry_at = *self
             .retry_at
             .get_or_insert(deadlines.now() + LOAD_RETRY_DELAY);
-        !self.error.is_damage() && deadlines.poll_deadline(retry_at)
-    }
-
-    /// Returns the error with which the replica stops.
-    pub(crate) fn into_error(self) -> ReplicaError {
         match self.error.is_damage() {
-            true => ReplicaError::DamagedWithoutPeer(self.error),
-            false => self.error.into(),
+            true => redundancy.permits_quarantine(&self.error),
+            false => deadlines.poll_deadline(retry_at),
         }
     }
-}
 
-/// Returns whether the partition does not depend on the files of replica `own_index`: in each set of
-/// the latest record a majority is verified, or there are other voters and all have a state.
-pub(crate) fn is_state_redundant(survey: &PeerSurvey, own_index: u16) -> bool {
-    let is_redundant = |set: &VoterSet| {
-        let mut others = set
-            .voters
-            .iter()
-            .filter(|&&voter| voter != own_index)
-            .peekable();
-        set.has_majority(|voter| survey.is_verified(voter))
-            || (others.peek().is_some() && others.all(|&voter| survey.has_answer(voter)))
-    };
-    let record = survey.find_latest_record();
-    record.is_some_and(|record| record.list_sets().all(is_redundant))
+    /// Fails if the replica must stop. With damage it waits for other voters without a limit, because
+    /// their loads can take minutes.
+    pub(crate) fn check_timeout(
+        self,
+        deadlines: &mut Deadlines,
+        survey: &PeerSurvey,
+        redundancy: Redundancy,
+    ) -> Result<Self> {
+        let is_waiting = redundancy.permits_quarantine(&self.error)
+            || (self.error.is_damage() && !self.may_be_sole_voter);
+        if is_waiting || !survey.poll_elapsed(deadlines, READ_FAILURE_TIMEOUT) {
+            return Ok(self);
+        }
+        Err(match self.error.is_damage() {
+            true => ReplicaError::DamagedWithoutPeer(self.error),
+            false => self.error.into(),
+        })
+    }
 }

@@ -1,8 +1,10 @@
 //! The machine. It passes each input to a component, and orders the components' work.
 
 mod actions;
+mod damage;
 mod divergence;
 mod recovery;
+mod stopping;
 
 use std::collections::BTreeSet;
 
@@ -33,7 +35,7 @@ use crate::{
     options::ReplicaOptions,
     promisees::Promisees,
     queries::{Answer, Queries, ReplicaRequest, ReplicaResponse},
-    read_failure::{READ_FAILURE_TIMEOUT, ReadFailure, is_state_redundant},
+    read_failure::ReadFailure,
     reads::ReadResult,
     report::StatusSources,
     sharing::Sharing,
@@ -71,6 +73,7 @@ enum Event {
     DiskRead(DiskReadResult),
     StopRecorded(RequestId, Result<(), StorageError>),
     Answered(Answer),
+    Inspected(damage::Inspection),
 }
 
 /// One replica of one partition. Drive it through a [`kiroa_protocol::Endpoint`].
@@ -243,7 +246,7 @@ impl Replica {
                 let storage = self.slot.get_loaded().map(|state| state.storage());
                 let status = ReplicaResponse::RepairStatus {
                     is_running: storage.is_some_and(|storage| storage.is_repairing()),
-                    merged_bytes: storage.map_or(0, |storage| storage.count_merged_bytes()),
+                    merged_bytes: storage.map_or(0, |storage| storage.count_processed_bytes()),
                 };
                 outbox.send_response(id, Ok(status));
             }
@@ -471,10 +474,8 @@ impl Replica {
                 self.intake
                     .finish_read(self.slot.get_readable_chain(), result)
             }
-            Event::StopRecorded(id, result) => {
-                result?;
-                outbox.send_response(id, Ok(ReplicaResponse::Done));
-            }
+            Event::StopRecorded(id, result) => self.finish_stop(now, id, result, outbox)?,
+            Event::Inspected(inspection) => self.finish_inspection(inspection),
             Event::Answered(answer) => {
                 // The lookup may have found a damaged segment.
                 if matches!(answer, Answer::Query(_, _, Err(ReadRefusal::NotCaughtUp))) {
@@ -577,53 +578,6 @@ impl Replica {
         }
         let times = [deadlines.get_earliest(), self.lease.poll_timeout()];
         self.next_pass_at = times.into_iter().flatten().min();
-        Ok(())
-    }
-
-    fn advance_stop(&mut self, deadlines: &mut Deadlines, outbox: &mut Outbox<Self>) {
-        if !self.stop.is_requested() {
-            return;
-        }
-        let record = self.slot.get_verified_record();
-        let record = record.filter(|it| it.phase != LayoutPhase::Pending);
-        let survey = self.catch_up.advance_survey(deadlines);
-        if let Some(id) = self
-            .stop
-            .poll_stop(deadlines, survey, record, self.identity.replica)
-        {
-            tracing::info!("stopping");
-            let state = self.slot.get_consistent();
-            let files = state.map(|state| (state.storage().clone(), state.chain().store().clone()));
-            run_job(outbox, JobClass::Log, move || {
-                Event::StopRecorded(
-                    id,
-                    files.map_or(Ok(()), |(storage, store)| storage.finish_repair(&store)),
-                )
-            });
-        }
-    }
-
-    fn advance_read_failure(
-        &mut self,
-        deadlines: &mut Deadlines,
-        outbox: &mut Outbox<Self>,
-    ) -> Result {
-        let Some(mut failure) = self.read_failure.take() else {
-            return Ok(());
-        };
-        // A recovery may depend on these files, whatever states the peers have.
-        let is_attached = self.is_attached();
-        let survey = self.catch_up.advance_survey(deadlines);
-        let is_redundant = is_attached && is_state_redundant(survey, self.identity.replica);
-        if !is_redundant && survey.poll_elapsed(deadlines, READ_FAILURE_TIMEOUT) {
-            return Err(failure.into_error());
-        }
-        if is_redundant || failure.poll_retry(deadlines) {
-            let load = self.slot.repeat_load(failure, is_redundant);
-            run_job(outbox, JobClass::Background, || Event::Loaded(load()));
-        } else {
-            self.read_failure = Some(failure);
-        }
         Ok(())
     }
 

@@ -3,10 +3,7 @@
 use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus};
 use kiroa_types::{Rules, SubtreeRoot};
 
-use crate::{
-    epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, slot::StateSlot,
-    state::LoadedState,
-};
+use crate::{epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, slot::StateSlot};
 
 /// The memory that a byte of a block takes in its replicas until the commit: as keys, as outputs, as a
 /// staged version and in the cache. See `journal/memory.md`.
@@ -57,7 +54,7 @@ impl StatusSources<'_> {
             committed_root: SubtreeRoot::Empty,
             versions: Vec::new(),
             missing_slices: self.intake.list_missing_slices(state),
-            damage: state.and_then(LoadedState::get_damage).cloned(),
+            damage: self.slot.get_damage().cloned(),
             is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
             is_demotion_awaited: self.is_demotion_awaited,
             read_rate: self.read_rate,

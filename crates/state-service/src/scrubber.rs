@@ -17,6 +17,9 @@ const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 /// Number of consecutive requests with one kind of target, enough for each peer to get one.
 const REQUESTS_PER_TARGET: u64 = 4;
 
+pub(crate) const DAMAGED_FILES_HELP: &str =
+    "Kinds of stored files (headers, checkpoint, log, salvaged blocks) with unrepaired damage.";
+
 pub(crate) enum ScrubJob {
     Check(ScrubCursor),
     Repair(Vec<CommittedHeader>),
@@ -235,8 +238,11 @@ impl Scrubber {
     }
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
-        let help = "Kinds of stored files (headers, checkpoint, log, salvaged blocks) with unrepaired damage.";
-        metrics.add_gauge("damaged_files", help, self.damage.len() as u64);
+        metrics.add_gauge(
+            "damaged_files",
+            DAMAGED_FILES_HELP,
+            self.damage.len() as u64,
+        );
         let help = "Completed checks of all stored files since the state was loaded.";
         metrics.add_counter("scrub_passes", help, self.pass_count);
     }

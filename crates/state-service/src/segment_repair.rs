@@ -1,6 +1,5 @@
-//! The requests for the records of a segment that neither its file nor the memory can supply.
-//!
-//! The tree verifies the records, so both replicas must retain the version of the request.
+//! The requests for the records of the buckets that neither their file nor the memory can supply. The
+//! tree verifies them once a segment has all.
 
 use std::time::Duration;
 
@@ -17,7 +16,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// Number of refusals of one version after which every peer is assumed to have pruned it.
 const MAX_REFUSALS: u32 = 4;
 
-/// A peer's records of one segment.
+/// A peer's records of one bucket or segment.
 pub(crate) struct PeerRecords {
     pub(crate) range: SegmentRange,
     pub(crate) version: StateVersion,
@@ -55,7 +54,7 @@ impl SegmentRepair {
         deadlines: &mut Deadlines,
         storage: &Storage,
     ) -> Option<(TransferRequest, StateVersion)> {
-        let range = storage.find_damaged_range();
+        let range = storage.list_lost_ranges().first().copied();
         let version = range.map(|_| storage.get_committed().header.version);
         if std::mem::replace(&mut self.version, version) != version {
             self.refusal_count = 0;
@@ -99,7 +98,7 @@ impl SegmentRepair {
     pub(crate) fn finish_job(&mut self, is_repaired: bool) {
         assert!(std::mem::take(&mut self.is_running), "no repair is running");
         if is_repaired {
-            tracing::info!("restored a damaged segment from a peer");
+            tracing::info!("restored a damaged range of a segment from a peer");
             self.repaired_count += 1;
             (self.next_request_at, self.refusal_count) = (Timestamp::ZERO, 0);
         }

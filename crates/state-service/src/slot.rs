@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use kiroa_protocol::{Metrics, VotingStatus};
-use kiroa_storage::{CommittedHeader, LogEntry, Recovered, TransferReceiver};
+use kiroa_storage::{
+    CommittedHeader, DamagedDirectory, LogEntry, RangeCopy, Recovered, TransferReceiver,
+};
 use kiroa_types::{GenesisSource, HistoryId, MembershipRecord, StateVersion};
 
 use crate::{
     chain::Chain,
     error::Result,
     options::ReplicaOptions,
-    read_failure::ReadFailure,
+    read_failure::{ReadFailure, Redundancy, StartupRepair},
+    scrubber::DAMAGED_FILES_HELP,
     startup::{Loaded, Loader, ReplicaDisk},
     state::LoadedState,
 };
@@ -34,6 +37,8 @@ pub(crate) struct StateSlot {
     loader: Loader,
     options: ReplicaOptions,
     content: Content,
+    /// Exists from a failed load until the next successful one.
+    repair: Option<StartupRepair>,
     load_count: u64,
     voting_replacement: Option<VotingReplacement>,
     /// The height at the last replacement or reload. No commit relies on a higher block of an earlier state.
@@ -48,7 +53,7 @@ fn reload_state(state: Box<LoadedState>, loader: &Loader) -> Result<Loaded> {
     let storage = state.storage();
     storage.close_handle("the state is being loaded again")?;
     drop(state);
-    loader.load_directory(None, false)
+    loader.load_directory(None, Redundancy::None)
 }
 
 impl StateSlot {
@@ -57,6 +62,7 @@ impl StateSlot {
             loader: Loader::new(&disk, options.storage),
             options,
             content: Content::Created(disk.genesis),
+            repair: None,
             load_count: 0,
             voting_replacement: None,
             replaced_height: 0,
@@ -71,6 +77,10 @@ impl StateSlot {
     /// Sets whether later loads may count on another replica of the partition.
     pub(crate) fn set_has_peers(&mut self, has_peers: bool) {
         self.loader.has_peers = has_peers;
+    }
+
+    pub(crate) fn has_peers(&self) -> bool {
+        self.loader.has_peers
     }
 
     /// Returns the number of states loaded so far, which identifies the current one.
@@ -136,18 +146,57 @@ impl StateSlot {
         };
         let (loader, genesis) = (self.loader.clone(), genesis.take());
         self.content = Content::Loading;
-        Some(move || loader.load_directory(genesis, false))
+        Some(move || loader.load_directory(genesis, Redundancy::None))
     }
 
     /// Returns the job that repeats the load of `failure`. If that fails too, it moves the files
-    /// aside only with `is_state_redundant`.
+    /// aside if `redundancy` permits.
     pub(crate) fn repeat_load(
         &self,
         failure: ReadFailure,
-        is_state_redundant: bool,
+        redundancy: Redundancy,
     ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
         let loader = self.loader.clone();
-        move || loader.load_directory(failure.genesis, is_state_redundant)
+        move || loader.load_directory(failure.genesis, redundancy)
+    }
+
+    pub(crate) fn get_repair(&self) -> Option<&StartupRepair> {
+        self.repair.as_ref()
+    }
+
+    pub(crate) fn get_repair_mut(&mut self) -> Option<&mut StartupRepair> {
+        self.repair.as_mut()
+    }
+
+    /// Describes damage in the stored files that is not repaired yet.
+    pub(crate) fn get_damage(&self) -> Option<&String> {
+        let cause = self.repair.as_ref().map(StartupRepair::cause);
+        cause.or_else(|| self.get_loaded()?.get_damage())
+    }
+
+    /// Begins the repair after a load that failed with `cause`, unless it has begun, and returns the
+    /// job that inspects the files.
+    pub(crate) fn poll_inspection(
+        &mut self,
+        cause: &str,
+    ) -> Option<impl FnOnce() -> DamagedDirectory + Send + use<>> {
+        if self.repair.as_ref().is_some_and(|it| it.cause() == cause) {
+            return None;
+        }
+        self.repair = Some(StartupRepair::new(cause.to_owned()));
+        let loader = self.loader.clone();
+        Some(move || loader.inspect_directory())
+    }
+
+    /// Returns the job that repeats the load of `failure` with the peers' `copies`.
+    pub(crate) fn repair_directory(
+        &self,
+        failure: ReadFailure,
+        directory: Arc<DamagedDirectory>,
+        copies: Vec<RangeCopy>,
+    ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
+        let loader = self.loader.clone();
+        move || loader.repair_directory(failure, &directory, &copies)
     }
 
     /// Returns the job that frees the memory of the state and installs the one of `receiver`. The
@@ -221,11 +270,11 @@ impl StateSlot {
         if self.voting_replacement.take().map(|it| it.version) == Some(version) {
             state.resume_voting();
         }
-        self.content = Content::Loaded(state.into());
+        (self.content, self.repair) = (Content::Loaded(state.into()), None);
     }
 
     pub(crate) fn mark_empty(&mut self) {
-        (self.content, self.voting_replacement) = (Content::Empty, None);
+        (self.content, self.voting_replacement, self.repair) = (Content::Empty, None, None);
     }
 
     pub(crate) fn collect_metrics(&self, metrics: &mut Metrics) {
@@ -243,13 +292,16 @@ impl StateSlot {
         let help = "States loaded from the disk or from a snapshot.";
         metrics.add_counter("loaded_states", help, self.load_count);
         (self.get_loaded()).inspect(|state| state.collect_metrics(metrics));
+        if self.repair.is_some() {
+            metrics.add_gauge("damaged_files", DAMAGED_FILES_HELP, 1);
+        }
         let help = "Times that a stored file was found damaged, at a load or since the last one.";
         let found_count =
             (self.get_loaded()).map_or(0, |state| state.storage().count_found_damage());
         metrics.add_counter(
             "found_damage",
             help,
-            self.loader.count_quarantines() + found_count,
+            self.loader.count_found_damage() + found_count,
         );
     }
 }

@@ -7,14 +7,14 @@ use std::sync::{
 
 use kiroa_protocol::RECENT_HEADER_COUNT;
 use kiroa_storage::{
-    CommittedHeader, Disk, Identity, Opened, Recovered, ReplicaConfig, Storage, StorageError,
-    TransferReceiver,
+    CommittedHeader, DamagedDirectory, Disk, Identity, Opened, RangeCopy, Recovered, ReplicaConfig,
+    Storage, StorageError, TransferReceiver,
 };
 use kiroa_types::{GenesisSource, HistoryId, Rules};
 
 use crate::{
     error::{ReplicaError, Result},
-    read_failure::ReadFailure,
+    read_failure::{ReadFailure, Redundancy},
 };
 
 // A start that is refused for a damaged header changes no file, because recovery has checked it.
@@ -76,7 +76,7 @@ pub(crate) struct Loader {
     config: ReplicaConfig,
     options: kiroa_storage::Options,
     pub(crate) has_peers: bool,
-    quarantine_count: Arc<AtomicU64>,
+    damage_count: Arc<AtomicU64>,
 }
 
 impl Loader {
@@ -92,17 +92,26 @@ impl Loader {
             },
             options,
             has_peers: false,
-            quarantine_count: Arc::default(),
+            damage_count: Arc::default(),
         }
     }
 
-    /// Returns how often this loader or a clone has moved damaged files aside.
-    pub(crate) fn count_quarantines(&self) -> u64 {
-        self.quarantine_count.load(Ordering::Relaxed)
+    /// Returns how often this loader or a clone has repaired damaged files or moved them aside.
+    pub(crate) fn count_found_damage(&self) -> u64 {
+        self.damage_count.load(Ordering::Relaxed)
     }
 
     fn open_directory(&self, genesis: Option<&dyn GenesisSource>) -> Result<Loaded, StorageError> {
-        match kiroa_storage::open(self.disk.clone(), &self.config, &self.options, genesis)? {
+        self.convert_opened(kiroa_storage::open(
+            self.disk.clone(),
+            &self.config,
+            &self.options,
+            genesis,
+        )?)
+    }
+
+    fn convert_opened(&self, opened: Opened) -> Result<Loaded, StorageError> {
+        match opened {
             Opened::Recovered(recovered) => {
                 Loaded::from_recovered(*recovered, self.config.identity.base.version.height)
             }
@@ -110,27 +119,26 @@ impl Loader {
         }
     }
 
-    /// Opens the directory. If it is damaged and the partition has peers, moves its files aside.
-    /// After a read error, or for a sole voter, it does so only with `is_state_redundant`.
+    /// Opens the directory. If it is unreadable, moves its files aside only if `redundancy` permits.
     pub(crate) fn load_directory(
         &self,
         genesis: Option<Arc<dyn GenesisSource>>,
-        is_state_redundant: bool,
+        redundancy: Redundancy,
     ) -> Result<Loaded> {
         let loaded = match self.open_directory(genesis.as_deref()) {
             Err(error) if error.is_damage() && !self.has_peers => {
                 return Err(ReplicaError::DamagedWithoutPeer(error));
             }
             Err(error) if error.is_unreadable() => {
-                if !is_state_redundant
-                    && (!error.is_damage()
-                        || kiroa_storage::may_be_sole_voter(self.disk.clone(), &self.config)?)
-                {
-                    tracing::error!(%error, "keeping the unreadable files unless the other replicas hold every committed block");
-                    return Ok(Loaded::Unreadable(ReadFailure::new(error, genesis)));
+                if !redundancy.permits_quarantine(&error) {
+                    tracing::error!(%error, "keeping the unreadable files unless the other replicas hold every committed block (see docs/operations.md)");
+                    let may_be_sole_voter =
+                        kiroa_storage::may_be_sole_voter(self.disk.clone(), &self.config)?;
+                    let failure = ReadFailure::new(error, genesis, may_be_sole_voter);
+                    return Ok(Loaded::Unreadable(failure));
                 }
                 tracing::error!(%error, "moving the damaged files aside to copy a peer's state");
-                self.quarantine_count.fetch_add(1, Ordering::Relaxed);
+                self.damage_count.fetch_add(1, Ordering::Relaxed);
                 kiroa_storage::quarantine_damaged_files(self.disk.clone())?;
                 self.open_directory(genesis.as_deref())?
             }
@@ -167,6 +175,35 @@ impl Loader {
         Ok(loaded)
     }
 
+    pub(crate) fn inspect_directory(&self) -> DamagedDirectory {
+        DamagedDirectory::inspect_files(self.disk.clone(), &self.config, &self.options)
+    }
+
+    /// Opens `directory` with the peers' `copies` of its lost ranges. If that fails, `failure` persists.
+    pub(crate) fn repair_directory(
+        &self,
+        failure: ReadFailure,
+        directory: &DamagedDirectory,
+        copies: &[RangeCopy],
+    ) -> Result<Loaded> {
+        let result = directory.open_repaired(copies);
+        match result.and_then(|opened| self.convert_opened(opened)) {
+            Err(error) if error.is_unreadable() => {
+                tracing::error!(%error, "the repair of the damaged segments has failed");
+                Ok(Loaded::Unreadable(failure))
+            }
+            result => {
+                let (loaded, range_count) = (result?, copies.len());
+                tracing::warn!(
+                    range_count,
+                    "repaired the damaged segments; check the device"
+                );
+                self.damage_count.fetch_add(1, Ordering::Relaxed);
+                Ok(loaded)
+            }
+        }
+    }
+
     /// Replaces the state in `storage` with the finished transfer of `receiver`. If that is
     /// invalid, loads the old state again.
     pub(crate) fn install_replacement(
@@ -177,7 +214,7 @@ impl Loader {
         match storage.install_replacement(receiver) {
             Err(error @ StorageError::InvalidTransfer(_)) => {
                 tracing::warn!(%error, "keeping the old state and restarting the snapshot transfer");
-                self.load_directory(None, false)
+                self.load_directory(None, Redundancy::None)
             }
             result => Ok(Loaded::from_recovered(
                 result?,

@@ -4,10 +4,14 @@
 //! leader has demoted the silent one first. So the voter keeps working until that has happened.
 //! A peer that stops too may never return, so it counts as silent. Each survey begins after its own
 //! request, so at least one of two stopping voters learns of the other.
+//!
+//! A stop completes the repair of damaged files. If that needs a peer, the replica works again until it
+//! has the peer's records. To the other nodes the time between was a pause.
 
 use std::time::Duration;
 
-use kiroa_protocol::{LEADER_LEASE, RequestId};
+use kiroa_protocol::{LEADER_LEASE, RequestId, Timestamp};
+use kiroa_trie::SegmentRange;
 use kiroa_types::{MembershipRecord, VoterAnswer, VoterSet};
 
 use crate::{deadlines::Deadlines, survey::PeerSurvey};
@@ -15,6 +19,9 @@ use crate::{deadlines::Deadlines, survey::PeerSurvey};
 /// A replica stops this long after the request at the latest. That covers the restart of a
 /// coordinator, its election and a demotion.
 pub const MAX_STOP_DELAY: Duration = Duration::from_secs(4);
+
+/// Time for which a stop waits for a peer's copy of one damaged range.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 enum Phase {
@@ -28,6 +35,8 @@ enum Phase {
 pub(crate) struct Stop {
     phase: Phase,
     is_demotion_awaited: bool,
+    /// The damaged range for which the stop waits, and until when.
+    awaited_repair: Option<(SegmentRange, Timestamp)>,
 }
 
 impl Stop {
@@ -40,7 +49,7 @@ impl Stop {
         self.is_demotion_awaited
     }
 
-    /// Returns whether the replica must never again vote, promise or report.
+    /// Returns whether the replica must not vote, promise or report.
     pub(crate) fn is_stopped(&self) -> bool {
         matches!(self.phase, Phase::Stopped)
     }
@@ -52,6 +61,42 @@ impl Stop {
             self.phase = Phase::Requested(id);
         }
         is_first
+    }
+
+    /// Returns to the request `id`, whose repair lacks `range`, unless the wait for that has timed out.
+    pub(crate) fn resume_for_repair(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        range: SegmentRange,
+    ) -> bool {
+        assert!(
+            self.is_stopped(),
+            "only the job of a stop resumes a replica"
+        );
+        let has_timed_out = self.awaited_repair.is_some();
+        if !has_timed_out {
+            self.phase = Phase::Requested(id);
+            self.awaited_repair = Some((range, now + REPAIR_TIMEOUT));
+        }
+        !has_timed_out
+    }
+
+    /// Returns whether the stop still waits for the peers, of whose records `lost_range` is the next.
+    pub(crate) fn poll_repair(
+        &mut self,
+        deadlines: &mut Deadlines,
+        lost_range: Option<SegmentRange>,
+    ) -> bool {
+        // The ranges are requested in key order. A segment that fails its verification begins again,
+        // which is no progress.
+        let awaited = self.awaited_repair.zip(lost_range);
+        self.awaited_repair =
+            awaited.map(|((range, deadline), next)| match next.first > range.first {
+                true => (next, deadlines.now() + REPAIR_TIMEOUT),
+                false => (range, deadline),
+            });
+        (self.awaited_repair).is_some_and(|(_, deadline)| !deadlines.poll_deadline(deadline))
     }
 
     /// Returns the request once replica `own_index` stops. `survey` began with that request, and

@@ -8,6 +8,7 @@
 mod base_state;
 mod checkpoint;
 mod config;
+mod damaged_directory;
 mod directory;
 mod disk;
 mod divergence;
@@ -21,6 +22,7 @@ mod migration;
 mod new_file;
 mod options;
 mod ownership;
+mod range_replay;
 mod recovery;
 mod replacement;
 mod sealed;
@@ -33,6 +35,7 @@ mod transfer;
 pub use base_state::RangeRecords;
 pub use checkpoint::CheckpointProgress;
 pub use config::ReplicaConfig;
+pub use damaged_directory::{DamagedDirectory, LostRange};
 pub use disk::{Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor};
 pub use divergence::{read_divergence, store_divergence};
 pub use error::StorageError;
@@ -41,6 +44,7 @@ pub use identity::{DIRECTORY_VERSION, Identity};
 pub use log::{BlockRecord, LogEntry};
 pub use new_file::NewFile;
 pub use options::Options;
+pub use range_replay::RangeCopy;
 pub use recovery::{RECOVERED_HEADER_COUNT, REQUIRED_HEADER_COUNT, Recovered, UncommittedBlock};
 pub use snapshot::{
     BASE_SNAPSHOT_NAME, Export, ExportLayout, ExportTarget, PieceSource, Progress, Snapshot,

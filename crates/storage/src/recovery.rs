@@ -28,7 +28,7 @@ pub const REQUIRED_HEADER_COUNT: u64 = 2 * kiroa_types::limits::MAX_LIVE_SESSION
 
 /// Size of the blocks that are replayed between two joins of the threads. Parsing expands them
 /// about sevenfold. See `journal/log-format.md`.
-const REPLAY_BATCH_BYTES: usize = 8 << 20;
+pub(crate) const REPLAY_BATCH_BYTES: usize = 8 << 20;
 
 /// A replica's state after [`open`](crate::open) or a transfer. All of it is durable.
 #[derive(Debug)]

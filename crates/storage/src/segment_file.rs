@@ -3,7 +3,8 @@
 use std::{any::Any, fmt, io, sync::Arc};
 
 use kiroa_trie::{
-    EncodedSegment, SegmentFile, SegmentHeader, SegmentRead, SegmentReader, decode_segment,
+    EncodedSegment, IntactRecords, SegmentFile, SegmentHeader, SegmentRead, SegmentReader,
+    decode_segment,
 };
 use parking_lot::Mutex;
 
@@ -93,6 +94,14 @@ impl SegmentEntry {
         let (header, _) = decode_segment(&bytes).map_err(|error| handle.report_damage(error))?;
         let bytes = bytes.into();
         Ok(EncodedSegment { header, bytes })
+    }
+
+    /// Reads the buckets of the file that are intact.
+    pub(crate) fn read_intact_records(&self, directory: &Directory) -> IntactRecords {
+        match self.open_handle(directory) {
+            Ok(handle) => IntactRecords::read_from(&handle.header, &*handle),
+            Err(_) => IntactRecords::create_lost(self.range),
+        }
     }
 
     /// Opens the file for the store, and checks its length and header.

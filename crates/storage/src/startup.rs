@@ -1,6 +1,6 @@
 //! Deciding what a directory holds, loading genesis, and quarantining damaged files.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use kiroa_types::GenesisSource;
 
@@ -8,6 +8,7 @@ use crate::{
     BASE_SNAPSHOT_NAME, Disk, Identity, Options, Recovered, ReplicaConfig, StorageError,
     TransferReceiver,
     base_state::write_base_state,
+    checkpoint::Checkpoint,
     directory::Directory,
     error::Result,
     genesis::is_spool_file,
@@ -145,7 +146,16 @@ pub fn open(
     options: &Options,
     genesis: Option<&dyn GenesisSource>,
 ) -> Result<Opened> {
-    let context = Context::new(disk, config, options);
+    open_with_checkpoint(Context::new(disk, config, options), config, genesis, None)
+}
+
+/// As [`open`], with the segment files of `checkpoint` in place of those in the manifest.
+pub(crate) fn open_with_checkpoint(
+    context: Context,
+    config: &ReplicaConfig,
+    genesis: Option<&dyn GenesisSource>,
+    checkpoint: Option<Checkpoint>,
+) -> Result<Opened> {
     let identity = &config.identity;
     let directory = &context.directory;
     let has_marker = directory.contains_file(MARKER_NAME)?;
@@ -171,7 +181,10 @@ pub fn open(
             let (manifest, store) = write_base_state(&context, None, manifest.promised_epoch)?;
             (manifest, Some(store))
         }
-        Some(manifest) => (manifest, None),
+        Some(mut manifest) => {
+            manifest.checkpoint = checkpoint.unwrap_or(manifest.checkpoint);
+            (manifest, None)
+        }
         None if has_marker => {
             let (manifest, store) = write_base_state(&context, genesis, 0)?;
             (manifest, Some(store))
@@ -242,28 +255,47 @@ pub fn may_be_sole_voter(disk: Arc<dyn Disk>, config: &ReplicaConfig) -> Result<
     )
 }
 
+/// Returns the name of the file `name` in the quarantine with `number`, which counts from 1.
+fn format_quarantined_name(number: u64, name: &str) -> String {
+    match number {
+        1 => format!("{QUARANTINE_PREFIX}{name}"),
+        _ => format!("{QUARANTINE_PREFIX}{number}.{name}"),
+    }
+}
+
+fn parse_quarantine_number(name: &str) -> Option<u64> {
+    let prefix = name.strip_prefix(QUARANTINE_PREFIX)?.split('.').next()?;
+    Some(prefix.parse::<u32>().map_or(1, u64::from))
+}
+
 /// Renames a damaged replica's files to `damaged.NAME`, so that the directory opens as
-/// [`Opened::Empty`]. The files of an earlier quarantine are removed, so at most one copy exists.
+/// [`Opened::Empty`]. An earlier quarantine may be the last copy of some blocks, so it stays (P3), and
+/// the later ones are named `damaged.2.NAME` and so on.
 /// No [`Storage`](crate::Storage) may be writing to the directory. After a crash in this call the
 /// directory opens as damaged or as empty.
 pub fn quarantine_damaged_files(disk: Arc<dyn Disk>) -> Result<()> {
     let directory = Directory::new(disk);
-    // Its manifest may be the unreadable file.
-    remove_replacement(&directory)?;
-    let names = directory.list_files()?;
-    // Without a manifest, the quarantined files may be those of an interrupted call.
-    let has_manifest = names.iter().any(|name| name == Manifest::NAME);
-    directory.remove_files(|name| {
-        name == MARKER_NAME || (has_manifest && name.starts_with(QUARANTINE_PREFIX))
-    })?;
-    let stages: [fn(&str) -> bool; 3] = [
+    let names = BTreeSet::from_iter(directory.list_files()?);
+    directory.remove_files(|name| name == MARKER_NAME)?;
+    // Files without a manifest are void, so each manifest moves before its data files.
+    let stages: [fn(&str) -> bool; 4] = [
+        |name| name.strip_prefix(REPLACEMENT_PREFIX) == Some(Manifest::NAME),
         |name| name == Manifest::NAME,
-        is_data_file,
+        |name| is_data_file(name.strip_prefix(REPLACEMENT_PREFIX).unwrap_or(name)),
         |name| name == Identity::NAME || name == BASE_SNAPSHOT_NAME,
     ];
-    for is_selected in stages {
-        for name in names.iter().filter(|name| is_selected(name)) {
-            directory.rename_file(name, &format!("{QUARANTINE_PREFIX}{name}"))?;
+    let stages =
+        stages.map(|is_selected| Vec::from_iter(names.iter().filter(|it| is_selected(it))));
+    // Unless it has one of the names, the last quarantine is that of an interrupted call.
+    let numbers = names
+        .iter()
+        .filter_map(|name| parse_quarantine_number(name));
+    let last_number = numbers.max().unwrap_or(1);
+    let is_taken = |name: &&String| names.contains(&format_quarantined_name(last_number, name));
+    let number = last_number + u64::from(stages.iter().flatten().any(is_taken));
+    for stage in stages {
+        for name in stage {
+            directory.rename_file(name, &format_quarantined_name(number, name))?;
         }
         directory.sync_entries()?;
     }

@@ -1,6 +1,7 @@
 //! The handle of a replica that has state.
 
 mod append;
+mod damage;
 mod export;
 mod hold;
 mod merge;
@@ -20,8 +21,8 @@ use kiroa_types::{HistoryId, MembershipRecord, Rules};
 use parking_lot::{Mutex, RwLock};
 
 pub(crate) use append::Appender;
+use damage::{DamageSite, KnownDamage};
 use hold::LogHolds;
-use scrub::KnownDamage;
 pub use scrub::ScrubCursor;
 
 use crate::{
@@ -31,7 +32,7 @@ use crate::{
     directory::Directory,
     error::Result,
     headers::HeaderFile,
-    log::{self, LogIndex, Salvage},
+    log::{self, BlockLocation, LogIndex, Salvage},
     manifest::Manifest,
 };
 
@@ -141,6 +142,8 @@ pub struct Storage {
     merge_due_position: AtomicU64,
     completed_checkpoint_count: AtomicU64,
     merged_bytes: AtomicU64,
+    /// The nominal size of the steps in which repairs have checked files.
+    checked_bytes: AtomicU64,
 }
 
 struct Checkpoints {
@@ -179,6 +182,7 @@ impl Storage {
             completed_checkpoint_count: manifest.completed_count.into(),
             merge_due_position: index.end.into(),
             merged_bytes: 0.into(),
+            checked_bytes: 0.into(),
             checkpoint: Mutex::new(manifest.checkpoint.clone().into()),
             checkpoints: Mutex::new(Checkpoints {
                 manifest,
@@ -260,14 +264,26 @@ impl Storage {
     /// The result is empty if the first block is not retained.
     pub fn read_blocks(&self, heights: Range<u64>, max_bytes: usize) -> Result<Vec<BlockRecord>> {
         let locations = self.index.read().select_blocks(heights.clone(), max_bytes);
-        let read_block = |location| log::read_block(&self.context.directory, location);
-        let result = match locations.iter().map(read_block).collect::<Result<Vec<_>>>() {
+        let read_block = |location: &BlockLocation| {
+            let result = log::read_block(&self.context.directory, location);
+            result.map_err(|error| (location.get_position(), error))
+        };
+        let result = match locations
+            .iter()
+            .map(read_block)
+            .collect::<Result<Vec<_>, _>>()
+        {
             Ok(records) if !records.is_empty() => Ok(records),
             // A checkpoint may also have released the segment during the read.
             _ if heights.start < self.get_block_heights().start => {
-                (self.get_salvage()).read_blocks(&self.context.directory, heights, max_bytes)
+                self.read_salvaged_blocks(heights, max_bytes)
             }
-            result => result,
+            result => result.map_err(|(position, error)| {
+                if error.is_unreadable() {
+                    self.report_damage(DamageSite::Log(position), &error);
+                }
+                error
+            }),
         };
         result.map_err(|error| self.convert_read_error(error))
     }

@@ -38,6 +38,7 @@ mod early;
 mod encoding;
 mod error;
 mod hash_tree;
+mod intact_records;
 mod layout;
 mod loader;
 mod memory;
@@ -76,6 +77,7 @@ pub use encoding::{
     EMPTY_WRITE_SET, divide_write_set, extract_changes, is_reversible, restrict_write_set,
 };
 pub use error::StoreError;
+pub use intact_records::IntactRecords;
 pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
 pub use loader::{LoggedBlock, StoreLoader, StoredSegment};
 pub use memory::{MemoryUsage, ReadCounts};

@@ -13,10 +13,9 @@ use kiroa_types::StateVersion;
 use crate::{
     EncodedSegment, SegmentFile, SegmentLimits, SegmentRange, SegmentRead, SegmentReader, Store,
     StoreError, encode_segments,
+    intact_records::locate_range,
     paged::{LoadingTable, PagedSegment, PagedTable, Snapshot, complete_attempt},
     path::Path,
-    record::{append_record, merge_changes, unpack_sorted_records},
-    segment::measure_below,
     stripe::{CursorMoves, StripeTable},
     version::Version,
 };
@@ -133,26 +132,17 @@ impl Store {
         range: SegmentRange,
         limits: SegmentLimits,
     ) -> Result<Merge, StoreError> {
-        self.prepare_segments(version, range, None, limits)
+        self.prepare_repair(version, range, &[], limits)
     }
 
-    /// Like [`Self::prepare_merge`], with a peer's [`Self::export_range`] in place of the files.
-    /// Records that contradict the tree are [`StoreError::Malformed`].
+    /// Like [`Self::prepare_merge`], with peers' results of [`Self::export_range`] in place of the stored
+    /// records of their ranges. Each may be of any version from that of its file to `version`. Records
+    /// that contradict the tree are [`StoreError::Unreadable`].
     pub fn prepare_repair(
         &self,
         version: StateVersion,
         range: SegmentRange,
-        records: &[u8],
-        limits: SegmentLimits,
-    ) -> Result<Merge, StoreError> {
-        self.prepare_segments(version, range, Some(records), limits)
-    }
-
-    fn prepare_segments(
-        &self,
-        version: StateVersion,
-        range: SegmentRange,
-        peer_records: Option<&[u8]>,
+        peer_records: &[(SegmentRange, Bytes)],
         limits: SegmentLimits,
     ) -> Result<Merge, StoreError> {
         let input = self.collect_input(&self.find_version(version)?, range)?;
@@ -209,17 +199,41 @@ impl Store {
         range: SegmentRange,
     ) -> Result<Bytes, StoreError> {
         let input = self.collect_input(version, range)?;
-        let merge = merge_paged_range(input, version.id, None, SegmentLimits::default())?;
+        let merge = merge_paged_range(input, version.id, &[], SegmentLimits::default())?;
         let mut records = Vec::new();
         for EncodedSegment { header, bytes } in &merge.segments {
             let bytes = &bytes[header.locate_records()];
-            let end = range
-                .last()
-                .checked_add(1)
-                .map_or(bytes.len(), |end| measure_below(bytes, end));
-            records.extend_from_slice(&bytes[measure_below(bytes, range.first)..end]);
+            records.extend_from_slice(&bytes[locate_range(bytes, range)]);
         }
         Ok(records.into())
+    }
+
+    /// As [`Self::export_range`], but damage in other buckets of a paged segment is no error. Only the
+    /// file's index verifies the records, so their receiver must compare them with its own tree.
+    pub fn export_intact_range(
+        &self,
+        version: StateVersion,
+        range: SegmentRange,
+    ) -> Result<Bytes, StoreError> {
+        let input = self.collect_input(&self.find_version(version)?, range)?;
+        let Some(snapshot) = input.snapshot else {
+            return self.export_range(version, range);
+        };
+        let changes = Path::collect_changes([&input.path], snapshot.range);
+        let records = snapshot.read_records(range, &[], &changes)?;
+        Ok(Bytes::copy_from_slice(
+            &records[locate_range(&records, range)],
+        ))
+    }
+
+    /// Reads the paged segments that overlap `range`, and lists the ranges that a repair needs.
+    pub fn list_damaged_ranges(&self, range: SegmentRange) -> Vec<SegmentRange> {
+        let index = self.layout.find_stripe(range.first);
+        let snapshot = match &self.stripes[index].lock_contents().table {
+            StripeTable::Resident(_) => return Vec::new(),
+            StripeTable::Paged(table) => table.take_snapshot(range),
+        };
+        snapshot.list_damaged_ranges()
     }
 
     /// Reads the merged range from `files`, one for each of the segments, from now on. The merge of
@@ -241,11 +255,11 @@ impl Store {
     }
 }
 
-/// Merges the snapshot of `input`, or `peer_records` in its place.
+/// Merges the snapshot of `input`, with `peer_records` in place of its damaged ranges.
 fn merge_paged_range(
     input: Input,
     version: StateVersion,
-    peer_records: Option<&[u8]>,
+    peer_records: &[(SegmentRange, Bytes)],
     limits: SegmentLimits,
 ) -> Result<Merge, StoreError> {
     let snapshot = input
@@ -254,25 +268,13 @@ fn merge_paged_range(
     let range = snapshot.range;
     // The root at the cursor cannot verify these keys, so their values never come from the input.
     let changes = Path::collect_changes([&input.path], range);
-    let mut records = Vec::new();
-    match peer_records {
-        None => records = snapshot.read_records(&changes)?,
-        Some(bytes) => merge_changes(
-            unpack_sorted_records(range, bytes)?.into_iter(),
-            changes.into_iter(),
-            |record| append_record(&mut records, record),
-        ),
-    }
+    let records = snapshot.read_records(range, peer_records, &changes)?;
     let segments = encode_segments(range, version.height, &records, limits)?;
     drop(records);
     let mut successor = Successor::new(range, &segments, input.moves)?;
     successor.apply_paths(&[input.return_path]);
     if successor.table.hash_range(range) != snapshot.hash {
-        let reason = "the records do not match the tree";
-        return Err(match peer_records {
-            Some(_) => StoreError::Malformed { offset: 0, reason },
-            None => range.report_unreadable(reason),
-        });
+        return Err(range.report_unreadable("the records do not match the tree"));
     }
     Ok(Merge {
         segments,

@@ -102,6 +102,7 @@ impl Replica {
             }
         };
         is_consistent
+            && !self.has_unrepaired_directory()
             && !self.is_attached()
             && installation.incarnation == self.incarnation
             && installation
@@ -118,14 +119,20 @@ impl Replica {
         // block that it has not hashed.
         let is_hashing_blocked =
             unreadable_segment.is_some() && chain.is_some_and(|chain| !is_log_hashed(chain));
+        // A recovery waits for a replica that loads its disk, but must leave out one that cannot.
+        let is_damaged = self.has_unrepaired_directory();
         ReplicaEvidence {
             incarnation: self.incarnation,
             configured_history_id: self.configured_history_id,
             history_id: self.stored_history_id,
-            voting_status: self.get_voting_status(),
+            voting_status: match is_damaged {
+                true => VotingStatus::Empty,
+                false => self.get_voting_status(),
+            },
             min_tolerance: self.min_tolerance,
             is_detached: self.is_quiescent(),
             is_log_stalled: is_hashing_blocked
+                || is_damaged
                 || state.is_some_and(|state| state.log().is_stalled(now)),
             unreadable_segment,
             promised_epoch: self.epochs.durable_promise(),

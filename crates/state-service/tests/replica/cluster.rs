@@ -127,7 +127,9 @@ impl Cluster {
             rules: Default::default(),
             disk: Arc::new(node.disk.clone()),
             identity: create_identity(index),
-            genesis: Some(Arc::new(Genesis)),
+            genesis: Some(Arc::new(Genesis(
+                self.leader.counters[&create_base_header().version].len() as u64,
+            ))),
         };
         let replica = Replica::new(self.topology, node.incarnation, disk, self.options);
         let (id, options) = (get_node_id(index), LinkOptions::default());

@@ -33,24 +33,25 @@ pub(crate) fn create_base_header() -> Header {
     Header::from_genesis_root(Hash::digest(b"genesis"))
 }
 
-/// A counter for each of [`list_keys`].
+/// A counter for each index of [`create_key`]. The base state has those of [`list_keys`].
 type Counters = Vec<u64>;
 
 fn list_records(counters: &Counters) -> Vec<(Key, Value)> {
     let values = counters.iter().map(|&counter| Value::from_counter(counter));
-    let records = list_keys().into_iter().zip(values);
+    let records = (0..).map(create_key).zip(values);
     records.filter(|(_, value)| !value.is_absent()).collect()
 }
 
-pub(crate) struct Genesis;
+/// The base state with this number of keys.
+pub(crate) struct Genesis(pub(crate) u64);
 
 impl GenesisSource for Genesis {
     fn estimate_record_count(&self) -> u64 {
-        KEY_COUNT
+        self.0
     }
 
     fn emit_records(&self, _: Partitioning, _: u16, sink: &RecordSink<'_>) {
-        sink(&list_records(&(0..KEY_COUNT).collect()));
+        sink(&list_records(&(0..self.0).collect()));
     }
 }
 

@@ -4,6 +4,7 @@
 mod builds;
 mod catch_up;
 mod cluster;
+mod damage;
 mod divergence;
 mod epochs;
 mod execution;

@@ -16,7 +16,10 @@ fn send_query(cluster: &mut Cluster, query: Query) -> Option<Result<QueryAnswer,
     let id = cluster.leader.issue_id();
     cluster.nodes[0].sent_messages.clear();
     cluster.send_message(cluster.leader.get_node(), 0, Message::Query { id, query });
-    match cluster.nodes[0].sent_messages.pop()? {
+    // A lookup that finds damage also causes a status.
+    let messages = &mut cluster.nodes[0].sent_messages;
+    messages.retain(|(_, it)| !matches!(it, Message::ReplicaStatus(_)));
+    match messages.pop()? {
         (_, Message::QueryReply { id: echoed, answer }) if echoed == id => Some(answer),
         other => panic!("expected the reply to {id:?}, found {other:?}"),
     }

@@ -131,11 +131,11 @@ fn damaged_replica_with_peers_moves_its_files_aside_and_copies_a_snapshot() {
     cluster.commit_blocks(3);
     cluster.nodes[0]
         .disk
-        .corrupt_bit("segment-0000000000000000", 100);
+        .corrupt_bit("log-0000000000000000", 100);
     cluster.restart_node(0);
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
     let files = cluster.nodes[0].disk.export_files();
-    assert!(files.contains_key("damaged.segment-0000000000000000"));
+    assert!(files.contains_key("damaged.log-0000000000000000"));
     cluster.run_heartbeats(300);
     cluster.assert_current(0);
 }
@@ -181,8 +181,11 @@ fn replica_with_an_unreadable_sector_moves_its_files_aside_and_copies_a_snapshot
     cluster.commit_blocks(3);
     cluster.nodes[0]
         .disk
-        .set_unreadable("segment-0000000000000000", 100, true);
+        .set_unreadable("log-0000000000000000", 100, true);
     cluster.restart_node(0);
+    cluster.advance_time(499);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Loading);
+    cluster.advance_time(1);
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Empty);
     cluster.run_heartbeats(300);
     cluster.assert_current(0);
@@ -211,17 +214,46 @@ fn read_error_at_a_start_discards_no_state_that_the_partition_needs() {
 }
 
 #[test]
-fn unreadable_state_is_discarded_if_a_majority_votes_or_every_peer_has_a_state() {
-    for (replica_count, are_peers_restarted) in [(2, true), (3, true), (5, false)] {
-        let mut cluster = Cluster::create_voting(replica_count);
+fn p3_unreadable_state_is_discarded_only_if_every_majority_has_a_verified_peer() {
+    // A peer is verified, unverified or silent.
+    for (peers, is_damage, is_discarded) in [
+        ("v", false, true),
+        ("vv", false, true),
+        ("vvv-", false, true),
+        ("u", false, false),
+        ("uu", false, false),
+        ("vu", false, false),
+        ("vvuu", false, false),
+        ("u", true, true),
+        ("uu", true, true),
+        ("-", true, false),
+        ("v-", true, false),
+        ("vv--", true, false),
+    ] {
+        let mut cluster = Cluster::create_voting(peers.len() + 1);
         cluster.commit_blocks(3);
-        match are_peers_restarted {
-            true => (1..replica_count).for_each(|index| cluster.restart_node(index)),
-            false => cluster.nodes[1].endpoint = None,
+        for (index, peer) in (1..).zip(peers.chars()) {
+            match peer {
+                'u' => cluster.restart_node(index),
+                '-' => cluster.nodes[index].endpoint = None,
+                _ => {}
+            }
         }
-        cluster.nodes[0].disk.set_unreadable("manifest", 0, true);
+        match is_damage {
+            true => cluster.nodes[0].disk.corrupt_bit("manifest", 100),
+            false => cluster.nodes[0].disk.set_unreadable("manifest", 0, true),
+        }
         cluster.restart_node(0);
-        assert_eq!(cluster.get_metric(0, "found_damage"), 1, "{replica_count}");
+        cluster.advance_time(20_000);
+        let files = cluster.nodes[0].disk.export_files();
+        let case = format!("{peers} {is_damage}");
+        assert_eq!(
+            files.contains_key("damaged.manifest"),
+            is_discarded,
+            "{case}"
+        );
+        let has_stopped = cluster.nodes[0].error.is_some();
+        assert_eq!(has_stopped, !is_discarded && !is_damage, "{case}");
     }
 }
 
@@ -235,7 +267,8 @@ fn read_error_that_ends_before_the_peers_answer_discards_no_state() {
     assert_eq!(cluster.get_voting_status(0), VotingStatus::Loading);
     cluster.nodes[0].disk.set_unreadable("manifest", 0, false);
     cluster.nodes[1].is_isolated = false;
-    cluster.run_heartbeats(300);
+    // The load is repeated after 500 ms.
+    cluster.run_heartbeats(500 + 300);
     cluster.assert_current(0);
     assert_eq!(cluster.get_metric(0, "found_damage"), 0);
 }
@@ -296,9 +329,7 @@ fn sole_replica_with_a_permanent_read_error_stops_and_keeps_its_files() {
     assert!(files.contains_key("manifest") && cluster.nodes[0].disk.export_files() == files);
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "known issue: every replica has moved its files aside")]
 fn replicas_that_start_with_different_damaged_segments_repair_each_other() {
     let mut cluster = Cluster::create_stopped(2);
     cluster.options.storage.segment_count = Some(2);
@@ -310,9 +341,17 @@ fn replicas_that_start_with_different_damaged_segments_repair_each_other() {
     (0..2).for_each(|index| cluster.restart_node(index));
     cluster.run_heartbeats(3000);
     let is_quarantined = |node: &Node| node.disk.export_files().contains_key("damaged.manifest");
-    assert!(
-        !cluster.nodes.iter().all(is_quarantined),
-        "known issue: every replica has moved its files aside"
-    );
+    assert!(!cluster.nodes.iter().any(is_quarantined));
     (0..2).for_each(|index| cluster.assert_current(index));
+}
+
+#[test]
+fn start_repairs_a_segment_with_an_unreadable_sector_beside_unverified_peers() {
+    let mut cluster = Cluster::create_voting(3);
+    cluster.commit_blocks(3);
+    (cluster.nodes[0].disk).set_unreadable("segment-0000000000000000", 100, true);
+    (0..3).rev().for_each(|index| cluster.restart_node(index));
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    assert_eq!(cluster.get_metric(0, "durable_height"), 3);
 }

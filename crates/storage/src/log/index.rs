@@ -24,6 +24,13 @@ pub(crate) struct BlockLocation {
     pub(super) bucket_hashes: Option<EntryLocation>,
 }
 
+impl BlockLocation {
+    /// Returns the position of the block's frame.
+    pub(crate) fn get_position(&self) -> u64 {
+        self.frame
+    }
+}
+
 /// The position of an entry, as in a [`BlockLocation`].
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct EntryLocation {
@@ -275,6 +282,15 @@ impl LogIndex {
         };
         let first_needed = self.blocks.get(self.blocks.partition_point(is_obsolete));
         first_needed.map(|block| block.segment)
+    }
+
+    /// Returns the first segment after `position` that has a block, and the height before that block.
+    /// `None` unless that height is committed, so that a checkpoint can replace the log before it.
+    pub(crate) fn find_log_start_after(&self, position: u64) -> Option<(u64, u64)> {
+        let index = (self.blocks).partition_point(|block| block.segment <= position);
+        let block = self.blocks.get(index)?;
+        let height = block.base_version.height;
+        (height <= self.get_committed().get_height()).then_some((block.segment, height))
     }
 
     /// Returns the lowest height from which on the log has at most `max_bytes`.

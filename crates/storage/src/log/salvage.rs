@@ -146,25 +146,25 @@ impl Salvage {
     }
 
     /// Reads consecutive blocks from `heights.start` on, up to the one that reaches `max_bytes`.
-    /// The result ends before a block that is not listed or not intact.
+    /// They end before a block that is not listed or not intact; the height of the latter is returned too.
     pub(crate) fn read_blocks(
         &self,
         directory: &Directory,
         heights: Range<u64>,
         max_bytes: usize,
-    ) -> Result<Vec<BlockRecord>> {
+    ) -> Result<(Vec<BlockRecord>, Option<u64>)> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
         for (block, height) in self.list_blocks_from(heights.start).iter().zip(heights) {
             if block.version.height != height || byte_count >= max_bytes.max(1) {
                 break;
             }
             let Some(record) = read_intact_block(directory, block)? else {
-                break;
+                return Ok((records, Some(height)));
             };
             records.push(record);
             byte_count += block.range.len();
         }
-        Ok(records)
+        Ok((records, None))
     }
 
     /// Reads about `max_bytes` of the listed blocks from `first_height` on from the device, and

@@ -1,12 +1,15 @@
 //! Reading the log after a restart, and telling a torn tail from damage.
 
+use kiroa_types::StateVersion;
 use rayon::prelude::*;
 
 use super::{
     BlockLocation, LogEntry, LogIndex, LogWriter, Salvage,
     extent::{ExtentFile, LogExtent},
     format_segment_name,
-    frame::{FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents},
+    frame::{
+        FRAME_ALIGNMENT, FRAME_HEADER_BYTES, FrameHeader, Sector, classify_sector, extract_contents,
+    },
     index::IndexEntry,
     list_segments, parse_segment_name,
 };
@@ -105,6 +108,32 @@ pub(crate) fn read_logged_headers(
         }
     }
     Ok(Vec::new())
+}
+
+/// Returns the highest version whose commit is in an intact frame, whatever damage the log has.
+pub(crate) fn find_last_commit(directory: &Directory) -> Option<StateVersion> {
+    let find_in_segment = |segment| {
+        let file = directory.open_file(&format_segment_name(segment)).ok()?;
+        let bytes = file.read_all().ok()?;
+        let mut offsets = (0..bytes.len()).step_by(FRAME_ALIGNMENT).rev();
+        offsets.find_map(|offset| {
+            let (rest, position) = (&bytes[offset..], segment + offset as u64);
+            // Any other sector could begin with bytes of a block that look like a frame's header.
+            let sector = classify_sector(rest.get(..SECTOR_BYTES)?, position);
+            let is_first = matches!(sector, Sector::Written { is_first: true, .. });
+            let (header, contents) = is_first.then(|| read_frame(rest, position))??;
+            let (mut rest, mut version) = (contents.get(FRAME_HEADER_BYTES..)?, None);
+            while let Ok((entry, remainder)) = LogEntry::decode(rest, header.format_version) {
+                if let LogEntry::Commit(committed) = entry {
+                    version = Some(committed.header.version);
+                }
+                rest = remainder;
+            }
+            version
+        })
+    };
+    let segments = list_segments(directory, 0).ok()?;
+    segments.into_iter().rev().find_map(find_in_segment)
 }
 
 fn scan_segment(directory: &Directory, segment: u64) -> Result<ScannedSegment> {

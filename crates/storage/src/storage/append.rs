@@ -2,7 +2,7 @@
 
 use kiroa_types::{HistoryId, MembershipRecord};
 
-use super::Storage;
+use super::{DamageSite, Storage};
 use crate::{BlockRecord, LogEntry, StorageError, UncommittedBlock, error::Result, log::LogWriter};
 
 /// The end of the log.
@@ -76,7 +76,7 @@ impl Storage {
     pub(super) fn restore_current_segment(&self, writer: &mut LogWriter) -> Result<()> {
         if let Err(error) = writer.check_current_segment() {
             writer.rotate_to_new_file()?;
-            self.request_repair(error);
+            self.report_damage(DamageSite::Directory, error);
         }
         Ok(())
     }

@@ -6,10 +6,11 @@
 
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 
+use bytes::Bytes;
 use kiroa_trie::{Merge, SegmentFile, SegmentRange, Store, StoreError};
 use kiroa_types::StateVersion;
 
-use super::{Checkpoints, Context, Storage};
+use super::{Checkpoints, Context, DamageSite, Storage};
 use crate::{
     CheckpointProgress, CommittedHeader, Options, REQUIRED_HEADER_COUNT,
     checkpoint::{Checkpoint, SegmentEntry},
@@ -60,7 +61,7 @@ impl Storage {
     }
 
     /// Begins or continues a checkpoint, due or not, with about [`Options::step_bytes`] of work. A
-    /// checkpoint merges every segment, the oldest first.
+    /// checkpoint merges every segment, the oldest first. A [repair](Self::is_repairing) takes its place.
     ///
     /// `store` must hold the last appended committed version, or be pruned to a later committed
     /// one. No version has to be retained between steps; during one, see
@@ -69,12 +70,14 @@ impl Storage {
         let checkpoints = &mut *self.checkpoints.lock();
         self.guard_write(|| {
             self.begin_repair(checkpoints)?;
+            if let Some(progress) = self.step_file_check(checkpoints, store)? {
+                return Ok(progress);
+            }
             let next_generation = checkpoints.manifest.checkpoint.get_next_generation();
             if checkpoints.first_generation.is_none() {
                 checkpoints.first_height = self.get_committed().get_height();
             }
             let end_generation = *checkpoints.first_generation.get_or_insert(next_generation);
-            // A peer's copy is a new file, but has the height at which it was requested.
             let ranges = self.list_merge_candidates(&checkpoints.manifest, |entry| {
                 entry.generation < end_generation || entry.height < checkpoints.first_height
             });
@@ -96,9 +99,9 @@ impl Storage {
         })
     }
 
-    /// Replaces the [damaged](Self::find_damaged_range) segment of `range` with a peer's `records` at
-    /// `version`. Returns false, and changes nothing, unless the version is committed, logged and in
-    /// `store`, and the records have its hashes.
+    /// Takes a peer's `records` of the [lost](Self::list_lost_ranges) `range` at `version`, and replaces
+    /// the segment once it has all that are lost. Returns false, and changes no file, unless the version
+    /// is committed and logged, and the segment's records then have the hashes of `store`.
     pub fn restore_range(
         &self,
         store: &Store,
@@ -107,21 +110,55 @@ impl Storage {
         records: &[u8],
     ) -> Result<bool> {
         let checkpoints = &mut *self.checkpoints.lock();
-        // The log may lack the blocks that lead from an earlier height to that of the segment.
-        let is_needed = matches!(
-            checkpoints.manifest.checkpoint.list_from(range.first),
-            [entry, ..] if entry.range == range && entry.height <= version.height
-        ) && self.damage.lock().contains_range(range)
-            && self
-                .read_header(version.height)
-                .is_ok_and(|own| own.is_some_and(|own| own.header.version == version));
-        let limits = self.context.options.get_segment_limits();
-        let merge = is_needed.then(|| store.prepare_repair(version, range, records, limits));
-        let Some(Ok(merge)) = merge else {
+        // The store has every key that has changed since the file was written, so the records of any
+        // later version can take the place of the stored ones.
+        let entry = checkpoints
+            .manifest
+            .checkpoint
+            .list_from(range.first)
+            .first();
+        let own_header = self.read_header(version.height).ok().flatten();
+        let Some(segment_range) = entry
+            .filter(|entry| entry.height <= version.height)
+            .filter(|_| own_header.is_some_and(|own| own.header.version == version))
+            .map(|entry| entry.range)
+        else {
             return Ok(false);
         };
-        self.guard_write(|| self.commit_merges(checkpoints, store, vec![merge], false))?;
-        Ok(true)
+        let mut damage = self.damage.lock();
+        let parts = damage.ranges.get_mut(&segment_range);
+        let Some(parts) = parts.filter(|parts| parts.contains_key(&range)) else {
+            return Ok(false);
+        };
+        parts.insert(range, Some(Bytes::copy_from_slice(records)));
+        if parts.values().any(Option::is_none) {
+            return Ok(true);
+        }
+        drop(damage);
+        self.guard_write(|| self.merge_ranges(checkpoints, store, &[segment_range], false))?;
+        Ok(!self.damage.lock().ranges.contains_key(&segment_range))
+    }
+
+    /// Removes the peers' records of the segment of `range` from the record of damage, if they are complete.
+    fn take_peer_records(&self, range: SegmentRange) -> Vec<(SegmentRange, Bytes)> {
+        let ranges = &mut self.damage.lock().ranges;
+        let parts = ranges.get_mut(&range);
+        let parts = parts.filter(|parts| parts.values().all(Option::is_some));
+        let parts = parts.into_iter().flatten();
+        Vec::from_iter(parts.filter_map(|(part, records)| Some((*part, records.take()?))))
+    }
+
+    /// Records which parts of the segment of `range` a merge lacks.
+    fn record_lost_range(&self, store: &Store, range: SegmentRange, reason: &str) {
+        self.report_unreadable(range, reason);
+        let mut lost_ranges = store.list_damaged_ranges(range);
+        // The file is intact by itself, but contradicts the tree.
+        if lost_ranges.is_empty() {
+            lost_ranges.push(range);
+        }
+        if let Some(parts) = self.damage.lock().ranges.get_mut(&range) {
+            *parts = lost_ranges.into_iter().map(|part| (part, None)).collect();
+        }
     }
 
     /// Lists the segments that `is_selected` accepts: the oldest first, and the damaged ones last.
@@ -139,7 +176,7 @@ impl Storage {
 
     /// Merges the first `ranges`, up to the one that reaches the size of a step. With
     /// `is_checkpoint`, merging all of them completes the checkpoint.
-    fn merge_ranges(
+    pub(super) fn merge_ranges(
         &self,
         checkpoints: &mut Checkpoints,
         store: &Store,
@@ -152,10 +189,10 @@ impl Storage {
             if written_bytes >= options.step_bytes.max(1) as u64 {
                 break;
             }
-            let mut height = 0;
+            let (mut height, peer_records) = (0, self.take_peer_records(range));
             let result = self.run_export(store, self.get_committed().header.version, |version| {
                 height = version.height;
-                store.prepare_merge(version, range, options.get_segment_limits())
+                store.prepare_repair(version, range, &peer_records, options.get_segment_limits())
             });
             match result {
                 // A start could not bring the other segments to this height.
@@ -168,7 +205,11 @@ impl Storage {
                     merges.push(merge);
                 }
                 Err(StoreError::Unreadable { range, reason }) => {
-                    let is_new = self.record_lost_range(range, &reason);
+                    let is_new = !self.damage.lock().is_range_lost(range);
+                    // More buckets may have failed since the peers' records were requested.
+                    if is_new || !peer_records.is_empty() {
+                        self.record_lost_range(store, range, &reason);
+                    }
                     match (merges.is_empty(), is_new) {
                         (true, false) => return Ok(CheckpointProgress::AwaitingSegment),
                         (true, true) => return Ok(CheckpointProgress::Advanced { written_bytes }),
@@ -213,7 +254,7 @@ impl Storage {
                 Ok(handles) => installations.push((merge, handles)),
                 // The old files stay valid, and the next step writes the new ones again.
                 Err(error) if error.is_unreadable() => {
-                    self.request_repair(error);
+                    self.report_damage(DamageSite::Replaced, error);
                     return Ok(());
                 }
                 Err(error) => return Err(error),
@@ -229,7 +270,7 @@ impl Storage {
         // Each range of the list must be whole segments of the store.
         *self.checkpoint.lock() = checkpoints.manifest.checkpoint.clone().into();
         for entry in replaced {
-            self.damage.lock().forget_range(entry.range);
+            self.damage.lock().ranges.remove(&entry.range);
             directory.remove_file(&entry.format_name())?;
         }
         self.merged_bytes.fetch_add(written_bytes, SeqCst);

@@ -1,13 +1,19 @@
-//! Replacing every file that a start needs. See `journal/one-repair-for-all-files.md`.
+//! Replacing damaged files. See `journal/k25-repair-rewrites-every-segment.md`.
 //!
-//! Damage is seldom confined to the file in which it is found, so a repair trusts no stored file.
-//! It continues the log in a new segment, logs the uncommitted blocks again, and merges every
-//! segment. The manifest of the last merge starts the log at the new log segment. Only a paged
-//! stripe needs its files for that; a peer supplies the records of those that are damaged.
+//! A damaged segment file is merged alone. Only a paged stripe needs its file for that; a peer supplies
+//! the damaged buckets. For damage in the log, a [`Repair`] merges the segments that need the log up to
+//! there, and the manifest of its last merge starts the log after it. Damage is seldom confined to the
+//! file in which it is found, so a [`FileCheck`] then reads all files.
+//!
+//! Files that were replaced by those of another state pass that check. So if a file that identifies the
+//! state is wrong, a repair continues the log in a new segment, logs the uncommitted blocks again, and
+//! merges every segment.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use kiroa_trie::Store;
 
-use super::{Checkpoints, Storage};
+use super::{Checkpoints, DamageSite, ScrubCursor, Storage};
 use crate::{
     CheckpointProgress, CommittedHeader, Identity, LogEntry,
     error::Result,
@@ -20,8 +26,29 @@ use crate::{
 /// A repair that has not finished, so that a start may fail.
 pub(super) struct Repair {
     pub(super) description: String,
-    /// Position of the new segment; `None` until the repair begins.
+    /// The highest known position of damage in the log; `u64::MAX` if no file can be trusted.
+    pub(super) damaged_position: u64,
+    /// The position from which on the log stays; `None` until the repair begins.
     pub(super) log_start: Option<u64>,
+}
+
+impl Repair {
+    /// Returns whether the repair will remove the log at `position`.
+    pub(super) fn covers_position(&self, position: u64) -> bool {
+        match self.log_start {
+            Some(log_start) => position < log_start,
+            None => position <= self.damaged_position,
+        }
+    }
+}
+
+/// The passes over all files that follow any damage, until one finds no more.
+pub(super) struct FileCheck {
+    pub(super) description: String,
+    /// `None` after a pass.
+    pub(super) cursor: Option<ScrubCursor>,
+    /// The count of found damage when the pass began.
+    pub(super) initial_found_count: u64,
 }
 
 impl Storage {
@@ -47,19 +74,72 @@ impl Storage {
 
     /// Returns whether a repair is requested or unfinished. Does not block.
     pub fn is_repairing(&self) -> bool {
-        self.damage.lock().repair.is_some()
+        let damage = self.damage.lock();
+        damage.repair.is_some() || damage.file_check.is_some()
     }
 
-    pub(super) fn request_repair(&self, cause: impl ToString) {
-        self.damage.lock().request_repair(cause);
+    /// Returns a number that grows with each step of a repair. Does not block.
+    pub fn count_processed_bytes(&self) -> u64 {
+        self.count_merged_bytes() + self.checked_bytes.load(SeqCst)
+    }
+
+    /// Continues the [`FileCheck`], unless there is none or a [`Repair`] comes first. It ends once a pass
+    /// has found nothing new and every damaged segment is replaced.
+    pub(super) fn step_file_check(
+        &self,
+        checkpoints: &mut Checkpoints,
+        store: &Store,
+    ) -> Result<Option<CheckpointProgress>> {
+        let mut guard = self.damage.lock();
+        let damage = &mut *guard;
+        let (None, Some(check)) = (&damage.repair, &mut damage.file_check) else {
+            return Ok(None);
+        };
+        if check.cursor.is_none() && check.initial_found_count < damage.found_count {
+            check.cursor = Some(ScrubCursor::default());
+            check.initial_found_count = damage.found_count;
+        }
+        let cursor = check.cursor;
+        let range = damage.find_suspect_range();
+        let range = range.or(damage
+            .ranges
+            .keys()
+            .next()
+            .copied()
+            .filter(|_| cursor.is_none()));
+        if range.is_none() && cursor.is_none() {
+            damage.file_check = None;
+            drop(guard);
+            return Ok((!self.is_checkpoint_due()).then_some(CheckpointProgress::Completed));
+        }
+        drop(guard);
+        let (None, Some(cursor)) = (range, cursor) else {
+            let progress = self.merge_ranges(checkpoints, store, range.as_slice(), false);
+            return progress.map(Some);
+        };
+        let cursor = self.check_files(checkpoints, cursor)?;
+        let check = &mut self.damage.lock().file_check;
+        check.as_mut().expect("only a step ends a check").cursor = cursor;
+        let step_bytes = self.context.options.step_bytes.max(1) as u64;
+        self.checked_bytes.fetch_add(step_bytes, SeqCst);
+        Ok(Some(CheckpointProgress::Advanced { written_bytes: 0 }))
     }
 
     /// Begins a requested repair, with a new checkpoint.
     pub(super) fn begin_repair(&self, checkpoints: &mut Checkpoints) -> Result<()> {
-        let is_requested = |repair: &Repair| repair.log_start.is_none();
-        if !self.damage.lock().repair.as_ref().is_some_and(is_requested) {
+        let (index, mut damage) = (self.index.read(), self.damage.lock());
+        let Some(repair) = damage.repair.as_mut().filter(|it| it.log_start.is_none()) else {
+            return Ok(());
+        };
+        if let Some((log_start, height)) = index.find_log_start_after(repair.damaged_position) {
+            // No segment is merged for its age, only for a lower height.
+            (checkpoints.first_generation, checkpoints.first_height) = (Some(0), height);
+            (repair.log_start, checkpoints.repair_start) = (Some(log_start), Some(log_start));
             return Ok(());
         }
+        // Every file is written again, so none needs a check.
+        (repair.damaged_position, damage.file_check) = (u64::MAX, None);
+        drop((index, damage));
         checkpoints.first_generation = None;
         let appender = &mut *self.appender.lock();
         appender.writer.rotate_to_new_file()?;
@@ -92,11 +172,12 @@ impl Storage {
         self.guard_write(|| self.appender.lock().writer.reject_longer_log())?;
         for name in self.restore_small_files(checkpoints)? {
             let path = self.context.directory.get_path();
-            self.request_repair(format!(
-                "{path}/{name} was damaged, and other files may be too"
-            ));
+            let cause = format!("{path}/{name} was damaged, and other files may be too");
+            self.report_damage(DamageSite::Directory, cause);
         }
-        match self.is_repairing() {
+        // A repair ends with that check, and damage that it has not yet removed must not restart it.
+        let is_repair_pending = self.damage.lock().repair.is_some();
+        match is_repair_pending {
             true => Ok(()),
             false => self.check_large_files(&checkpoints.manifest),
         }
@@ -105,26 +186,31 @@ impl Storage {
     /// Requests a repair unless the segment files and the log segments exist with their lengths.
     fn check_large_files(&self, manifest: &Manifest) -> Result<()> {
         let directory = &self.context.directory;
-        let check_lengths = || {
-            for entry in &manifest.checkpoint.segments {
-                entry.open_file(directory)?;
+        let report_failure = |site, result: Result<()>| match result {
+            Err(error) if error.is_unreadable() => {
+                self.report_damage(site, error);
+                Ok(())
             }
-            let ranges = self
-                .appender
-                .lock()
-                .writer
-                .list_required_ranges(manifest.log_start)?;
-            for range in ranges {
-                let file = directory.open_file(&format_segment_name(range.start))?;
-                if file.get_length()? < range.end - range.start {
-                    return Err(file.report_damage("the file is truncated"));
-                }
-            }
-            Ok(())
+            result => result,
         };
-        match check_lengths() {
-            Err(error) if error.is_unreadable() => self.request_repair(error),
-            result => result?,
+        for entry in &manifest.checkpoint.segments {
+            let result = entry.open_file(directory).map(drop);
+            report_failure(DamageSite::Segment(entry.range), result)?;
+        }
+        let ranges = (self.appender.lock().writer).list_required_ranges(manifest.log_start);
+        let ranges = match ranges {
+            Ok(ranges) => ranges,
+            Err(error) => return report_failure(DamageSite::Directory, Err(error)),
+        };
+        for range in ranges {
+            let check_length = || {
+                let file = directory.open_file(&format_segment_name(range.start))?;
+                match file.get_length()? < range.end - range.start {
+                    true => Err(file.report_damage("the file is truncated")),
+                    false => Ok(()),
+                }
+            };
+            report_failure(DamageSite::Log(range.start), check_length())?;
         }
         Ok(())
     }

@@ -1,8 +1,11 @@
 //! Keeping the blocks before a repaired log, and restoring the damaged ones from a peer.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
-use super::{Context, Storage};
+use super::{Context, DamageSite, Storage};
 use crate::{
     BlockRecord, CommittedHeader,
     error::Result,
@@ -50,6 +53,10 @@ impl Storage {
             true => directory.remove_file(Salvage::NAME)?,
             false => salvage.write_to(directory)?,
         }
+        // Before the files are removed, so that no read takes an expired block for a damaged one.
+        let salvage = Arc::new(salvage);
+        *self.salvage.lock() = salvage.clone();
+        (self.lost_heights.lock()).retain(|&height| salvage.contains_height(height));
         // A listed segment is still in the log if a crash interrupted its repair.
         directory.remove_files(|name| {
             parse_segment_name(name).is_some_and(|position| {
@@ -57,10 +64,19 @@ impl Storage {
                     && previous.contains_segment(position)
                     && !salvage.contains_segment(position)
             }) || salvage.is_expired_file(name)
-        })?;
-        (self.lost_heights.lock()).retain(|&height| salvage.contains_height(height));
-        *self.salvage.lock() = salvage.into();
-        Ok(())
+        })
+    }
+
+    /// As [`Self::read_blocks`], below the start of the log.
+    pub(super) fn read_salvaged_blocks(
+        &self,
+        heights: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<BlockRecord>> {
+        let (salvage, directory) = (self.get_salvage(), &self.context.directory);
+        let (records, lost_height) = salvage.read_blocks(directory, heights, max_bytes)?;
+        lost_height.inspect(|&height| self.report_lost_block(height));
+        Ok(records)
     }
 
     /// Checks one step of the salvaged blocks from `first_height` on, and returns the height of the
@@ -68,29 +84,27 @@ impl Storage {
     pub(super) fn check_salvaged_blocks(&self, first_height: u64) -> Result<Option<u64>> {
         let (directory, max_bytes) = (&self.context.directory, self.context.options.step_bytes);
         let results = (self.get_salvage()).check_blocks(directory, first_height, max_bytes)?;
-        let mut has_new_damage = false;
         for &(height, is_intact) in &results {
             match is_intact {
                 true => _ = self.lost_heights.lock().remove(&height),
-                false => has_new_damage |= self.lost_heights.lock().insert(height),
+                false => self.report_lost_block(height),
             }
-        }
-        if has_new_damage && let Some(description) = self.describe_lost_blocks() {
-            self.request_repair(description);
         }
         Ok(results.last().map(|(height, _)| height + 1))
     }
 
-    pub(super) fn describe_lost_blocks(&self) -> Option<String> {
-        let height = *self.lost_heights.lock().first()?;
+    fn report_lost_block(&self, height: u64) {
+        let description = self.describe_lost_block(height);
+        self.report_damage(DamageSite::SalvagedBlock(height), description);
+    }
+
+    pub(super) fn describe_lost_block(&self, height: u64) -> String {
         let path = self.context.directory.get_path();
-        Some(format!(
-            "{path} is damaged: the retained block of height {height} is unreadable"
-        ))
+        format!("{path} is damaged: the retained block of height {height} is unreadable")
     }
 
     /// Returns the first consecutive heights from `min_height` on for which [`Self::restore_blocks`]
-    /// needs blocks. A scrubbing pass finds them. Does not block.
+    /// needs blocks. Does not block.
     pub fn find_lost_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
         let lost_heights = self.lost_heights.lock();
         let first_height = *lost_heights.range(min_height..).next()?;

@@ -1,16 +1,16 @@
 //! Finding and repairing damage in the files of a running replica. See `journal/scrubbing.md`.
 //!
-//! Any damage leads to a [repair](super::repair) of what a start reads. Older headers come
-//! from the log while it retains them, and must otherwise be supplied.
+//! A pass [reports](super::damage) what it finds. Older headers come from the log while it retains
+//! them, and must otherwise be supplied.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
-use kiroa_trie::SegmentRange;
-use kiroa_types::StateVersion;
+use kiroa_trie::EncodedSegment;
 
-use super::{Checkpoints, Context, Storage, repair::Repair};
+use super::{Checkpoints, Context, DamageSite, Storage};
 use crate::{
     CommittedHeader, MAX_HEADER_RANGE, StorageError,
+    checkpoint::SegmentEntry,
     error::Result,
     headers::SLOT_BYTES,
     log::{LogCheck, check_sectors, check_spare_sectors, format_segment_name, read_logged_headers},
@@ -47,117 +47,7 @@ enum Stage {
     },
 }
 
-/// The damage that is not repaired yet, each with its description.
-#[derive(Default)]
-pub(super) struct KnownDamage {
-    /// The lowest known height with a damaged header.
-    header: Option<(u64, String)>,
-    /// The first intact header above the one of that height, if a read has reached it.
-    next_intact_version: Option<StateVersion>,
-    pub(super) repair: Option<Repair>,
-    /// The segments whose file is unreadable, each with whether a merge has failed for that reason.
-    ranges: BTreeMap<SegmentRange, bool>,
-    found_count: u64,
-}
-
-impl KnownDamage {
-    /// Returns a damaged segment that a merge may be able to replace from memory.
-    pub(super) fn find_suspect_range(&self) -> Option<SegmentRange> {
-        (self.ranges.iter()).find_map(|(range, is_lost)| (!is_lost).then_some(*range))
-    }
-
-    pub(super) fn contains_range(&self, range: SegmentRange) -> bool {
-        self.ranges.contains_key(&range)
-    }
-
-    pub(super) fn is_range_lost(&self, range: SegmentRange) -> bool {
-        self.ranges.get(&range) == Some(&true)
-    }
-
-    /// Records that the file of `range` was replaced.
-    pub(super) fn forget_range(&mut self, range: SegmentRange) {
-        self.ranges.remove(&range);
-    }
-
-    /// Makes the next checkpoint step begin a repair, in place of any that is in progress. Only this
-    /// counts damage, so none is reported as repaired while a start would fail for other damage.
-    pub(super) fn request_repair(&mut self, cause: impl ToString) {
-        self.found_count += 1;
-        self.repair = Some(Repair {
-            description: cause.to_string(),
-            log_start: None,
-        });
-    }
-}
-
 impl Storage {
-    /// Describes the damage that is found and not yet repaired. Does not block.
-    pub fn list_damage(&self) -> Vec<String> {
-        let lost_blocks = self.describe_lost_blocks();
-        let damage = self.damage.lock();
-        let header = damage.header.iter().map(|(_, description)| description);
-        let repair = damage.repair.iter().map(|repair| &repair.description);
-        let mut descriptions = Vec::from_iter(header.chain(repair).chain(&lost_blocks).cloned());
-        // The repair may have one of the others as its cause.
-        descriptions.dedup();
-        descriptions
-    }
-
-    /// Returns how often a file was found damaged. Does not block.
-    pub fn count_found_damage(&self) -> u64 {
-        self.damage.lock().found_count
-    }
-
-    /// Records a [`StoreError::Unreadable`](kiroa_trie::StoreError::Unreadable), and requests the
-    /// repair of its segment. Does not block.
-    pub fn report_unreadable(&self, range: SegmentRange, reason: impl std::fmt::Display) {
-        // The lock orders this before or after the merge that replaces the segment.
-        let damage = &mut *self.damage.lock();
-        let checkpoint = self.get_checkpoint();
-        if let [entry, ..] = checkpoint.list_from(range.first)
-            && entry.range == range
-            && !damage.contains_range(range)
-        {
-            damage.ranges.insert(range, false);
-            let path = self.context.directory.format_path(&entry.format_name());
-            damage.request_repair(format!("{path} is damaged: {reason}"));
-        }
-    }
-
-    /// Records that a merge cannot read the segment of `range`. Returns false if that was known.
-    pub(super) fn record_lost_range(&self, range: SegmentRange, reason: &str) -> bool {
-        self.report_unreadable(range, reason);
-        let ranges = &mut self.damage.lock().ranges;
-        (ranges.get_mut(&range)).is_some_and(|is_lost| !std::mem::replace(is_lost, true))
-    }
-
-    /// Returns a segment for which [`Self::restore_range`] needs a peer's records. Does not block.
-    pub fn find_damaged_range(&self) -> Option<SegmentRange> {
-        let ranges = &self.damage.lock().ranges;
-        (ranges.iter()).find_map(|(range, is_lost)| is_lost.then_some(*range))
-    }
-
-    /// Returns the name of the file of [`Self::find_damaged_range`]. Does not block.
-    pub fn find_damaged_file(&self) -> Option<String> {
-        let (range, checkpoint) = (self.find_damaged_range()?, self.get_checkpoint());
-        Some(checkpoint.list_from(range.first).first()?.format_name())
-    }
-
-    /// Returns the height from which [`Self::repair_headers`] needs headers. Does not block.
-    pub fn get_damaged_header_height(&self) -> Option<u64> {
-        self.damage
-            .lock()
-            .header
-            .as_ref()
-            .map(|(height, _)| *height)
-    }
-
-    /// Returns the version of the first intact header above the damaged one, if it is known. A peer
-    /// that holds this version has the same chain up to it. Does not block.
-    pub fn get_next_intact_version(&self) -> Option<StateVersion> {
-        self.damage.lock().next_intact_version
-    }
-
     /// Checks about [`Options::step_bytes`](crate::Options::step_bytes) at `cursor`, and returns
     /// the next cursor, or `None` at the end of the pass. Damage is no error: it is
     /// [listed](Self::list_damage) with a checkpoint due or headers needed.
@@ -165,6 +55,15 @@ impl Storage {
         // The lock keeps the segment files from being removed, and the log segments from being reused.
         let checkpoints = &*self.checkpoints.lock();
         self.check_open()?;
+        self.check_files(checkpoints, cursor)
+    }
+
+    /// As [`Self::step_scrub`], for the holder of the lock.
+    pub(super) fn check_files(
+        &self,
+        checkpoints: &Checkpoints,
+        cursor: ScrubCursor,
+    ) -> Result<Option<ScrubCursor>> {
         let manifest = &checkpoints.manifest;
         let stage = match cursor.0 {
             Stage::RequiredFiles => {
@@ -173,7 +72,7 @@ impl Storage {
             }
             Stage::Salvage { height } => Some(self.scrub_salvage(height)?),
             Stage::Headers { height } => Some(self.scrub_headers(manifest, height)?),
-            Stage::Segments { prefix } => Some(self.scrub_segments(checkpoints, prefix)?),
+            Stage::Segments { prefix } => Some(self.scrub_segments(manifest, prefix)?),
             Stage::Log { position, end } => self.scrub_log(manifest, position, end)?,
             Stage::Spare {
                 segment,
@@ -219,18 +118,7 @@ impl Storage {
         (self.damage.lock().header)
             .take_if(|(known_height, _)| intact_heights.contains(known_height));
         if let Some(error) = result.as_ref().err().filter(|error| error.is_unreadable()) {
-            let mut damage = self.damage.lock();
-            if damage.header.is_none() {
-                damage.request_repair(error);
-            }
-            if damage
-                .header
-                .as_ref()
-                .is_none_or(|(known_height, _)| height < *known_height)
-            {
-                damage.header = Some((height, error.to_string()));
-                damage.next_intact_version = None;
-            }
+            self.report_damage(DamageSite::Header(height), error);
         }
         let damage = &mut *self.damage.lock();
         if let Some((damaged_height, _)) = damage.header {
@@ -288,7 +176,7 @@ impl Storage {
             Err(error) if !error.is_unreadable() => return Err(error),
             _ => return Ok(None),
         };
-        self.request_repair(error);
+        self.report_damage(DamageSite::Replaced, error);
         self.rewrite_headers(&headers)?;
         Ok(Some(block.version.height + headers.len() as u64))
     }
@@ -334,29 +222,27 @@ impl Storage {
             && headers.windows(2).all(|pair| pair[1].is_child_of(&pair[0]))
     }
 
+    /// Reads and checks the file of `entry`. The caller holds the lock of the checkpoints.
+    pub(crate) fn read_segment(&self, entry: &SegmentEntry) -> Result<EncodedSegment> {
+        let result = entry.read_segment(&self.context.directory);
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_unreadable()) {
+            self.report_damage(DamageSite::Segment(entry.range), error);
+        }
+        result
+    }
+
     /// Checks the segment files from the one with `prefix` on.
-    fn scrub_segments(&self, checkpoints: &Checkpoints, prefix: u64) -> Result<Stage> {
+    fn scrub_segments(&self, manifest: &Manifest, prefix: u64) -> Result<Stage> {
         let mut byte_count = 0;
-        for entry in checkpoints.manifest.checkpoint.list_from(prefix) {
+        for entry in manifest.checkpoint.list_from(prefix) {
             if byte_count >= self.context.options.step_bytes.max(1) as u64 {
                 let prefix = entry.range.first;
                 return Ok(Stage::Segments { prefix });
             }
             byte_count += entry.byte_count;
-            match entry.read_segment(&self.context.directory) {
-                Ok(_) => {}
-                Err(error) if error.is_unreadable() => {
-                    let damage = &mut *self.damage.lock();
-                    damage.ranges.entry(entry.range).or_insert(false);
-                    let is_being_replaced = damage.repair.as_ref().is_some_and(|repair| {
-                        repair.log_start.is_none()
-                            || Some(entry.generation) < checkpoints.first_generation
-                    });
-                    if !is_being_replaced {
-                        damage.request_repair(error);
-                    }
-                }
-                Err(error) => return Err(error),
+            match self.read_segment(entry) {
+                Err(error) if !error.is_unreadable() => return Err(error),
+                _ => {}
             }
         }
         Ok(Stage::Log {
@@ -391,17 +277,7 @@ impl Storage {
             damage,
         } = check;
         if let Some((position, error)) = damage {
-            let repair_start = self
-                .damage
-                .lock()
-                .repair
-                .as_ref()
-                .map(|repair| repair.log_start);
-            let is_being_replaced =
-                repair_start.is_some_and(|start| start.is_none_or(|start| position < start));
-            if !is_being_replaced {
-                self.request_repair(error);
-            }
+            self.report_damage(DamageSite::Log(position), error);
         }
         Ok(match next_position.filter(|&position| position <= end) {
             Some(position) => Some(Stage::Log { position, end }),
@@ -437,7 +313,7 @@ impl Storage {
                 // The writer may have taken the file, which then is part of the log.
                 let is_spare = self.appender.lock().writer.abandon_spare(segment);
                 if is_spare {
-                    self.request_repair(error);
+                    self.report_damage(DamageSite::Replaced, error);
                     self.guard_write(|| directory.remove_file(&format_segment_name(segment)))?;
                 }
             }

@@ -8,7 +8,14 @@ use kiroa_trie::{
 use kiroa_types::{Key, StateVersion};
 
 use super::{TransferPiece, TransferRequest};
-use crate::{Storage, StorageError, checkpoint::SegmentEntry, error::Result};
+use crate::{
+    Storage, StorageError,
+    checkpoint::{Checkpoint, SegmentEntry},
+    error::Result,
+    range_replay::{read_stored_copies, replay_range},
+    recovery::REPLAY_BATCH_BYTES,
+    storage::Context,
+};
 
 /// A request for a range of more stored bytes is refused. A receiver asks for one segment.
 const MAX_RANGE_BYTES: u64 = 64 << 20;
@@ -49,6 +56,16 @@ fn cut_segment(
         next_prefix = part.last().checked_add(1);
     }
     Ok(parts)
+}
+
+impl Context {
+    /// Returns whether a peer may ask for the records of `range`.
+    pub(crate) fn is_servable(&self, checkpoint: &Checkpoint, range: SegmentRange) -> bool {
+        range.is_valid() && self.get_partition_range().covers(range) && {
+            let later_entries = checkpoint.list_overlapping(range).iter().skip(1);
+            later_entries.map(|entry| entry.byte_count).sum::<u64>() <= MAX_RANGE_BYTES
+        }
+    }
 }
 
 impl Storage {
@@ -132,8 +149,7 @@ impl Storage {
                 true => checkpoint.list_from(first_prefix),
                 false => &[],
             };
-            let read_segment =
-                |entry: &SegmentEntry| Ok(vec![entry.read_segment(&self.context.directory)?]);
+            let read_segment = |entry: &SegmentEntry| Ok(vec![self.read_segment(entry)?]);
             self.collect_segments(first_prefix, lowest_height, entries, read_segment)
         })
     }
@@ -173,7 +189,8 @@ impl Storage {
         })
     }
 
-    /// Returns the packed records of `range`; `None` if it is invalid or `store` lacks `version`.
+    /// Returns the packed records of `range`; `None` if it is invalid, or neither `store` nor the files
+    /// have `version`.
     fn export_range(
         &self,
         store: &Store,
@@ -181,27 +198,52 @@ impl Storage {
         version: StateVersion,
     ) -> Result<Option<Bytes>> {
         let checkpoint = self.get_checkpoint();
-        if !range.is_valid() || !self.context.get_partition_range().covers(range) {
-            return Ok(None);
-        }
-        let entries = checkpoint.list_overlapping(range);
-        if entries
-            .iter()
-            .skip(1)
-            .map(|entry| entry.byte_count)
-            .sum::<u64>()
-            > MAX_RANGE_BYTES
-        {
+        if !self.context.is_servable(&checkpoint, range) {
             return Ok(None);
         }
         let mut records = Vec::new();
-        for entry in entries {
+        for entry in checkpoint.list_overlapping(range) {
             let part = std::cmp::max_by_key(range, entry.range, |range| range.depth);
-            match store.export_range(version, part) {
-                Err(StoreError::UnknownVersion(_)) => return Ok(None),
+            let result = store.export_range(version, part).or_else(|error| {
+                let StoreError::Unreadable { range, reason } = &error else {
+                    return Err(error);
+                };
+                // The damage may be in other buckets than the peer's.
+                self.report_unreadable(*range, reason);
+                store.export_intact_range(version, part)
+            });
+            match result {
+                Err(StoreError::UnknownVersion(_)) => {
+                    return self.replay_stored_range(range, version);
+                }
                 result => records.extend_from_slice(&result?),
             }
         }
         Ok(Some(records.into()))
+    }
+
+    /// Returns the records of `range` at the committed `version`, if the files and the log lead to it. A
+    /// peer that repairs its files at a start needs such a version, which the store may have pruned.
+    fn replay_stored_range(
+        &self,
+        range: SegmentRange,
+        version: StateVersion,
+    ) -> Result<Option<Bytes>> {
+        let (context, height) = (&self.context, version.height);
+        if (self.read_header(height)?).is_none_or(|own| own.header.version != version) {
+            return Ok(None);
+        }
+        let copies = self.view_stored_checkpoint(|checkpoint| {
+            let copies = read_stored_copies(context, checkpoint, range, height);
+            let entries = checkpoint.list_overlapping(range).iter();
+            for entry in entries.filter(|entry| copies.is_none() && entry.height <= height) {
+                self.read_segment(entry)?;
+            }
+            Ok(copies)
+        })?;
+        let read_blocks = |heights| self.read_blocks(heights, REPLAY_BATCH_BYTES);
+        copies.map_or(Ok(None), |copies| {
+            replay_range(context, range, &copies, height, &read_blocks)
+        })
     }
 }

@@ -107,13 +107,15 @@ fn wrong_recorded_root_is_damage() {
 }
 
 #[test]
-fn quarantine_survives_a_power_loss_at_every_operation_and_keeps_one_copy() {
+fn quarantine_survives_a_power_loss_at_every_operation_and_keeps_the_earlier_one() {
     let (original, _) = create_replica(12);
     original.corrupt_bit("manifest", 100);
     let mut files = original.export_files();
-    let mut expected_names: Vec<_> = files.keys().map(|name| format!("damaged.{name}")).collect();
+    let mut expected_names = Vec::from_iter(files.keys().map(|name| format!("damaged.2.{name}")));
+    let earlier_names = Vec::from_iter(files.keys().map(|name| format!("damaged.{name}")));
+    files.extend(earlier_names.iter().map(|name| (name.clone(), vec![1])));
+    expected_names.extend(earlier_names.iter().cloned());
     expected_names.push("identity".to_owned());
-    files.insert("damaged.log-ffff000000000000".to_owned(), vec![1]);
     for seed in 0..200 {
         let disk = MemoryDisk::new();
         disk.replace_files(files.clone());
@@ -127,10 +129,12 @@ fn quarantine_survives_a_power_loss_at_every_operation_and_keeps_one_copy() {
         }
         let mut names = disk.list_files().unwrap();
         // An intact identity may stay in place.
-        names.push("damaged.identity".to_owned());
+        names.push("damaged.2.identity".to_owned());
         names.sort();
         names.dedup();
         assert_eq!(names, expected_names);
+        let files = disk.export_files();
+        assert!(earlier_names.iter().all(|name| files[name] == [1]));
     }
 }
 

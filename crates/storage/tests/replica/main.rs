@@ -12,6 +12,7 @@ mod log;
 mod older_copies;
 mod ownership;
 mod paging;
+mod repairs;
 mod retention;
 mod rules;
 mod salvage;

@@ -327,7 +327,7 @@ fn start_that_hashes_an_uncommitted_block_tells_damage_from_a_read_error() {
 }
 
 #[test]
-fn repair_merges_a_peers_copy_again_if_it_is_older_than_the_repair() {
+fn repair_advances_a_peers_copy_that_is_older_than_the_repair() {
     let ((disk, replica), (_, peer)) = (create_paged_replica(20), create_replica(20));
     let Recovered { storage, store, .. } = &replica.0;
     let version = CHAIN.blocks[20].version;
@@ -337,6 +337,8 @@ fn repair_merges_a_peers_copy_again_if_it_is_older_than_the_repair() {
         storage.append(&entries, true).unwrap();
     }
     let range = corrupt_record(&disk);
+    // This makes the repair replace the whole log.
+    disk.remove_file("identity").unwrap();
     run_scrub_pass(&replica).unwrap();
     let progress = run_checkpoint_steps(&replica).unwrap();
     assert_eq!(progress, CheckpointProgress::AwaitingSegment);

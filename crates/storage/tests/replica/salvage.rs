@@ -6,7 +6,7 @@ use kiroa_storage::*;
 
 use crate::{harness::*, scrub::run_scrub_pass};
 
-fn create_options() -> Options {
+pub(crate) fn create_options() -> Options {
     Options {
         retained_block_count: 50,
         max_retained_bytes: 1 << 30,
@@ -24,7 +24,7 @@ fn create_damaged_replica() -> (MemoryDisk, Replica) {
     (disk, replica)
 }
 
-fn corrupt_block(disk: &MemoryDisk, height: usize) {
+pub(crate) fn corrupt_block(disk: &MemoryDisk, height: usize) {
     let block_hash = &CHAIN.blocks[height].block_hash.0;
     let find_record = |(name, bytes): (String, Vec<u8>)| {
         let offset = bytes.windows(32).position(|window| window == block_hash)?;
@@ -65,7 +65,8 @@ fn list_lost_heights(replica: &Replica) -> Vec<u64> {
 fn repair_of_the_log_loses_only_the_damaged_block_until_the_others_expire() {
     let (disk, replica) = create_damaged_replica();
     repair_log(&replica).unwrap();
-    assert_eq!(replica.0.storage.list_damage(), [""; 0]);
+    let expected = "memory is damaged: the retained block of height 20 is unreadable";
+    assert_eq!(replica.0.storage.list_damage(), [expected]);
     assert_eq!(list_lost_heights(&replica), [20]);
     let records = replica.0.storage.read_blocks(1..40, usize::MAX).unwrap();
     assert!(records == CHAIN.blocks[1..20]);
@@ -165,6 +166,7 @@ fn lost_block_is_restored_only_with_its_own_header_and_expires_with_its_segment(
     assert_eq!(storage.restore_blocks(&list_blocks(1..=40)).unwrap(), 2);
     assert_eq!(list_lost_heights(&replica), [0; 0]);
 
+    repair_log(&replica).unwrap();
     replica.commit_through(110).unwrap();
     replica.complete_checkpoint();
     assert!(!disk.export_files().contains_key(name));

@@ -2,11 +2,12 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use kiroa_types::Hash;
 
 use super::{PagedTable, cache::NO_SLOT, overlay::Overlay};
 use crate::{
-    SegmentFile, SegmentHeader, StoreError,
+    IntactRecords, SegmentFile, SegmentHeader, StoreError,
     record::{RecordRef, append_record, list_packed_records, merge_changes},
     shape::PrefixRange,
     view::keep_first_changes,
@@ -21,11 +22,41 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// Reads the files, and returns the packed records with the sorted `changes` applied.
-    pub(crate) fn read_records(&self, changes: &[RecordRef<'_>]) -> Result<Vec<u8>, StoreError> {
+    /// Reads the files, and returns their damaged buckets.
+    pub(crate) fn list_damaged_ranges(&self) -> Vec<PrefixRange> {
+        let segments = self.segments.iter();
+        let stored = segments.map(|(header, file, _)| IntactRecords::read_from(header, &**file));
+        stored.flat_map(|it| it.damaged_ranges).collect()
+    }
+
+    /// Reads the files, and returns the packed records with the sorted `changes` applied. Only those in
+    /// `needed_range` are complete. `peer_records` take the place of the stored ones of their ranges.
+    pub(crate) fn read_records(
+        &self,
+        needed_range: PrefixRange,
+        peer_records: &[(PrefixRange, Bytes)],
+        changes: &[RecordRef<'_>],
+    ) -> Result<Vec<u8>, StoreError> {
         let mut records = Vec::new();
         for (header, file, overlay) in &self.segments {
-            let stored = header.read_records(&**file)?;
+            let range = header.range();
+            let stored = match header.read_records(&**file) {
+                Err(error) if peer_records.is_empty() && needed_range.covers(range) => {
+                    return Err(error);
+                }
+                Ok(records) if peer_records.is_empty() => records,
+                _ => {
+                    let mut stored = IntactRecords::read_from(header, &**file);
+                    for (part, bytes) in peer_records.iter().filter(|it| range.covers(it.0)) {
+                        let result = stored.replace_range(*part, bytes);
+                        result.map_err(|error| range.report_unreadable(error))?;
+                    }
+                    if !stored.is_intact_in(needed_range) {
+                        return Err(range.report_unreadable("a bucket is damaged"));
+                    }
+                    stored.records
+                }
+            };
             let mut all_changes = header
                 .range()
                 .select_items(changes, |(key, _)| key.get_prefix())

@@ -125,7 +125,10 @@ impl PagedHistory {
             false => store.prepare_repair(
                 committed,
                 range,
-                &pack_records(&self.history.versions[&committed].0, range),
+                &[(
+                    range,
+                    pack_records(&self.history.versions[&committed].0, range).into(),
+                )],
                 limits,
             ),
         };

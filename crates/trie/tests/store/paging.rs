@@ -335,11 +335,14 @@ fn a_repair_refuses_records_that_contradict_the_tree() {
     let mut changed = records.clone();
     changed[33] += 1;
     for records in [&changed[..], &records[41..], &[]] {
-        let result = chain
-            .store
-            .prepare_repair(GENESIS, range, records, chain.files.limits);
+        let result = chain.store.prepare_repair(
+            GENESIS,
+            range,
+            &[(range, records.to_vec().into())],
+            chain.files.limits,
+        );
         assert!(
-            matches!(result, Err(StoreError::Malformed { .. })),
+            matches!(result, Err(StoreError::Unreadable { .. })),
             "{result:?}"
         );
     }

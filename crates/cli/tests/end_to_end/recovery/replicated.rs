@@ -67,7 +67,7 @@ fn replica_with_a_disk_older_than_every_log_copies_a_peers_state() {
 }
 
 #[test]
-fn replica_with_a_corrupt_checkpoint_or_log_keeps_the_files_and_copies_a_peers_state() {
+fn replica_repairs_a_corrupt_segment_and_keeps_a_corrupt_log_while_it_copies_a_peers_state() {
     for name in ["segment-0000000000000000", FIRST_SEGMENT] {
         let mut fixture = start_at_height(6, "");
         fixture.wait_for_logged_header(NODE, 6);
@@ -82,7 +82,10 @@ fn replica_with_a_corrupt_checkpoint_or_log_keeps_the_files_and_copies_a_peers_s
                 .read_log(NODE)
                 .contains(&format!("{name} is damaged"))
         );
-        assert!(fixture.stop_and_read_files(NODE)[&format!("damaged.{name}")] == files[name]);
+        let quarantined = fixture
+            .stop_and_read_files(NODE)
+            .remove(&format!("damaged.{name}"));
+        assert!(quarantined == files.remove(name).filter(|_| name == FIRST_SEGMENT));
     }
 }
 

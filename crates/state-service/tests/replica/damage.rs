@@ -1,0 +1,192 @@
+//! Replicas that all have damage repair each other, while they run, start or stop.
+
+use kiroa_protocol::VotingStatus;
+use kiroa_state_service::{RecoveryRequest, ReplicaRequest, ReplicaResponse};
+use kiroa_storage::Disk;
+use kiroa_trie::decode_segment;
+use kiroa_types::Key;
+
+use crate::{
+    cluster::Cluster,
+    leader::{create_base_header, create_key},
+};
+
+const KEY_COUNT: u64 = 200;
+/// Holds the index of the records, but not the records.
+const PAGED_MEMORY_BYTES: u64 = 4000;
+
+/// Returns voters with one segment of several buckets.
+fn create_cluster(replica_count: usize, memory_bytes: u64) -> Cluster {
+    let mut cluster = Cluster::create_stopped(replica_count);
+    let storage = &mut cluster.options.storage;
+    (storage.memory_bytes, storage.segment_count) = (memory_bytes, Some(1));
+    storage.max_piece_bytes = 1 << 20;
+    (cluster.leader.counters).insert(create_base_header().version, (0..KEY_COUNT).collect());
+    cluster.start_nodes();
+    cluster
+}
+
+/// Flips a bit in the first or the last record of the only segment file of replica `index`.
+fn corrupt_record(cluster: &Cluster, index: usize, is_first: bool) {
+    let disk = &cluster.nodes[index].disk;
+    let mut files = disk.export_files().into_iter();
+    let (name, bytes) = files.find(|it| it.0.starts_with("segment-")).unwrap();
+    let offset = match is_first {
+        true => bytes.len() - decode_segment(&bytes).unwrap().1.len() + 20,
+        false => bytes.len() - 1,
+    };
+    disk.corrupt_bit(&name, 8 * offset as u64);
+}
+
+fn list_keys() -> Vec<Key> {
+    (0..KEY_COUNT).map(create_key).collect()
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.endpoint = None);
+    (0..cluster.nodes.len()).for_each(|index| cluster.restart_node(index));
+}
+
+fn has_quarantine(cluster: &Cluster, index: usize) -> bool {
+    let names = cluster.nodes[index].disk.list_files().unwrap();
+    names.iter().any(|name| name.starts_with("damaged."))
+}
+
+#[track_caller]
+fn assert_repaired(cluster: &mut Cluster, index: usize) {
+    cluster.assert_current(index);
+    assert!(!has_quarantine(cluster, index));
+    assert!(cluster.get_metric(index, "found_damage") > 0);
+    let counts = ["damaged_files", "catch_up_snapshots"].map(|it| cluster.get_metric(index, it));
+    assert_eq!(counts, [0, 0]);
+}
+
+#[test]
+fn running_replicas_with_different_damaged_buckets_of_one_segment_repair_each_other() {
+    let mut cluster = create_cluster(2, PAGED_MEMORY_BYTES);
+    cluster.commit_blocks(5);
+    restart_all(&mut cluster);
+    (0..2).for_each(|index| corrupt_record(&cluster, index, index == 0));
+    cluster.run_heartbeats(100);
+    let attempt = cluster.announce_next_block();
+    for index in 0..2 {
+        cluster.send_read(index, &attempt, 0, &list_keys());
+    }
+    cluster.run_heartbeats(10_000);
+    (0..2).for_each(|index| assert_repaired(&mut cluster, index));
+}
+
+#[test]
+fn starting_replicas_with_different_damaged_buckets_of_one_segment_repair_each_other() {
+    for block_count in [0, 3, 60] {
+        let mut cluster = create_cluster(2, u64::MAX);
+        cluster.commit_blocks(block_count);
+        cluster.run_heartbeats(1000);
+        (0..2).for_each(|index| corrupt_record(&cluster, index, index == 0));
+        restart_all(&mut cluster);
+        cluster.run_heartbeats(3000);
+        (0..2).for_each(|index| assert_repaired(&mut cluster, index));
+    }
+}
+
+#[test]
+fn start_repairs_a_segment_from_peers_that_have_pruned_its_version() {
+    let mut cluster = create_cluster(3, u64::MAX);
+    // No peer merges its segment beyond that version.
+    cluster.options.storage.min_checkpoint_log_bytes = 1 << 30;
+    restart_all(&mut cluster);
+    cluster.run_heartbeats(300);
+    cluster.commit_blocks(1);
+    cluster.run_heartbeats(1000);
+    cluster.nodes[0].is_isolated = true;
+    cluster.commit_blocks(cluster.options.retained_version_count as u64 + 1);
+    cluster.nodes[0].is_isolated = false;
+    corrupt_record(&cluster, 0, true);
+    cluster.restart_node(0);
+    cluster.run_heartbeats(3000);
+    assert_repaired(&mut cluster, 0);
+}
+
+#[test]
+fn p1_start_keeps_its_files_if_a_peers_records_do_not_give_its_root() {
+    let mut cluster = create_cluster(2, u64::MAX);
+    cluster.commit_blocks(3);
+    cluster.run_heartbeats(1000);
+    let key = *list_keys().iter().min().unwrap();
+    cluster.peer_filter = Box::new(move |_, message| {
+        if let Some(kiroa_protocol::Message::CatchUp(bytes)) = message
+            && let Some(offset) = bytes.windows(32).position(|window| window == key.0)
+        {
+            let mut changed = bytes.to_vec();
+            changed[offset + 31] ^= 1;
+            *bytes = changed.into();
+        }
+    });
+    (0..2).for_each(|index| corrupt_record(&cluster, index, index == 0));
+    let files = cluster.nodes[0].disk.export_files();
+    restart_all(&mut cluster);
+    cluster.advance_time(100);
+    assert_ne!(cluster.get_voting_status(0), VotingStatus::Unverified);
+    let segment = &files["segment-0000000000000000"];
+    assert!(
+        cluster.nodes[0]
+            .disk
+            .export_files()
+            .values()
+            .any(|it| it == segment)
+    );
+}
+
+/// Replica 1 has an old disk and replica 2 was down, so only replica 0 has the last blocks.
+#[test]
+fn p3_damaged_replica_keeps_its_files_beside_unverified_peers_that_lack_its_last_commit() {
+    for name in ["manifest", "headers", "log-0000000000000000"] {
+        let mut cluster = Cluster::create_voting(3);
+        cluster.commit_blocks(1);
+        let old_files = cluster.nodes[1].disk.export_files();
+        cluster.nodes[2].is_isolated = true;
+        cluster.commit_blocks(3);
+        cluster.nodes[2].is_isolated = false;
+        cluster.nodes[1].disk.replace_files(old_files);
+        cluster.nodes[0].disk.corrupt_bit(name, 100);
+        restart_all(&mut cluster);
+        cluster.advance_time(30_000);
+        assert!(!has_quarantine(&cluster, 0), "{name}");
+        let status = cluster.probe_status(0);
+        assert_eq!(status.voting_status, VotingStatus::Loading);
+        assert!(status.damage.unwrap().contains(name));
+        // A recovery must leave it out instead of waiting for its load.
+        let request = ReplicaRequest::Recovery(RecoveryRequest::GetEvidence);
+        let Ok(ReplicaResponse::Evidence(evidence)) = cluster.send_request(0, request) else {
+            panic!("expected evidence");
+        };
+        assert!(evidence.is_log_stalled && evidence.voting_status == VotingStatus::Empty);
+    }
+}
+
+#[test]
+fn clean_stop_completes_a_repair_that_needs_a_peer_or_fails_without_one() {
+    for is_peer_running in [true, false] {
+        let mut cluster = create_cluster(3, PAGED_MEMORY_BYTES);
+        cluster.commit_blocks(3);
+        corrupt_record(&cluster, 0, true);
+        // The stop finds only this, and then the flipped bit.
+        cluster.nodes[0].disk.remove_file("identity").unwrap();
+        cluster.nodes[0].is_isolated = !is_peer_running;
+        let now = cluster.now;
+        (cluster.get_endpoint(0)).handle_request(now, 0, ReplicaRequest::Stop);
+        cluster.run_heartbeats(15_000);
+        if !is_peer_running {
+            cluster.assert_stopped(0, "its repair needs a peer's copy");
+            continue;
+        }
+        assert_eq!(cluster.nodes[0].error, None);
+        assert_eq!(cluster.nodes[0].responses, [Ok(ReplicaResponse::Done)]);
+        for (name, bytes) in cluster.nodes[0].disk.export_files() {
+            assert!(!name.starts_with("segment-") || decode_segment(&bytes).is_ok());
+        }
+    }
+}

@@ -1,0 +1,20 @@
+# K25: any damage rewrote every segment
+
+**Found by** a model-run review of [segment files](segment-files.md).
+
+**Symptom.** One flipped bit made a replica merge its whole state, which takes minutes for a large one, and a clean stop waited for that.
+
+**Cause.** [One repair for all files](one-repair-for-all-files.md) kept its promise, that a start succeeds afterwards, by trusting no file.
+
+**Fix.** The promise needs only that every file is checked after the damage. A damaged segment is merged alone. For damage in the log, only the segments below the next
+log segment are merged, which is none if the block was only retained. Then passes over all files run without pacing until one finds nothing new.
+
+Files of another state have valid checksums. So a wrong `identity`, manifest, `extent`, salvage list or recent header still rewrites everything, and so does damage in the
+current log segment, which every segment needs.
+
+**Wrong guess.** That the check could have the pace of a checkpoint. It holds the log, and at one step every 100 ms it took longer than the rewrite of a small state.
+
+**Tests.** `repair_of_a_segment_file_replaces_no_other`, `repair_of_a_block_that_no_segment_needs_replaces_no_segment`. The check finds a lost block at once, and not in the next pass,
+so two tests of the log's repair expect or restore it. Two others request or finish the full repair that they relied on.
+
+**Cost.** A repair still reads every file once, or twice if it finds more, on one thread. A clean stop waits for that. Its duration on a large state was not measured.
