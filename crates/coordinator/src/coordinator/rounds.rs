@@ -226,7 +226,9 @@ impl Coordinator {
         !self.select_shards().shards.into_iter().any(is_connected)
             || !has_majorities
             || self.pipeline.measure_planning(self.now) > 2 * TIMING.response_timeout
-            || (lacks_shard && self.find_stall().is_some())
+            || (lacks_shard
+                && self.find_stall().is_some()
+                && !self.pipeline.awaits_sender_or_disks())
     }
 }
 

@@ -2,11 +2,29 @@
 
 use std::collections::BTreeSet;
 
-use kiroa_protocol::{SliceProgress, api::ApiError};
+use kiroa_protocol::{
+    SliceProgress,
+    api::{ApiError, RunSource},
+};
 use kiroa_types::NodeId;
 
-use super::{Session, monitor::Stragglers, stragglers::HostEvidence};
+use super::{Pipeline, Session, monitor::Stragglers, stragglers::HostEvidence};
 use crate::{commits::list_unlogged_replicas, health::Health, replicas::Replicas};
+
+impl Pipeline {
+    /// Returns whether the lowest final block waits for its sender or for the replicas' disks. No
+    /// other leader or shard could then commit it sooner.
+    pub(crate) fn awaits_sender_or_disks(&self) -> bool {
+        self.sessions.iter_final().next().is_some_and(|session| {
+            let stragglers = self.recovery.get_stragglers(&session.id());
+            let awaits_runs = stragglers
+                .is_some_and(|it| !it.is_empty() && it.values().all(|it| it.newest.awaits_run()));
+            session.is_executed()
+                || session.content_error().is_some()
+                || (awaits_runs && !matches!(session.block().source, RunSource::Coordinator(_)))
+        })
+    }
+}
 
 /// Names the shards, links or disks that delay `session`.
 pub(super) fn describe_stall(

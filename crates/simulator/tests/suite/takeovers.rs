@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::Stage;
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, Scenario, Trigger};
+use kiroa_protocol::{JobClass, Stage};
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Scenario, Trigger};
 use kiroa_types::NodeId;
 
 use crate::support::{
@@ -80,4 +80,28 @@ fn standby_gives_no_work_to_the_shards_of_a_zone_that_was_paused_with_the_leader
     scenario.client.preload_probability = 0.0;
     let coverage = assert_scenario_passes(scenario, &["fault.pause"]);
     assert_eq!(coverage.get_count("node.backup_slices"), 0);
+}
+
+/// A8: a new leader would forget the final block. It could speed up neither a disk nor an upload.
+#[test]
+fn stall_that_no_shard_causes_deposes_no_leader_while_one_shard_is_down() {
+    let slow_syncs = FaultKind::DelayJobs(JobClass::Log, millis(2500));
+    for kind in [slow_syncs, FaultKind::CrashClient] {
+        let crash = FaultKind::Crash(DiskOutcome::Intact);
+        let faults = vec![
+            create_fault(0..PHASE_DURATION_MS, NodeId::Shard(2), crash),
+            create_fault(2000..8000, NodeSet::Replicas, kind.clone()),
+        ];
+        let duration = millis(PHASE_DURATION_MS);
+        let mut scenario = build_scenario(build_topology(2, 3, 1, 3), duration, faults);
+        scenario.client.interval = millis(100);
+        scenario.client.leader_poll_interval = Some(millis(25));
+        (scenario.client.upload_probability, scenario.client.timeout) = (1.0, duration);
+        let count_elections = |scenario: &Scenario| {
+            assert_scenario_passes(scenario.clone(), &[]).get_count("node.elections")
+        };
+        let election_count = count_elections(&scenario);
+        scenario.phases[1].faults.pop();
+        assert_eq!(election_count, count_elections(&scenario), "{kind:?}");
+    }
 }
