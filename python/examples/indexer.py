@@ -3,15 +3,14 @@
 The feed names a record by its key and a transaction by its position, so the addresses and ids come
 from the block file of consensus. One SQLite transaction holds all of a block, with its height, so
 the indexer resumes after a crash at exactly the next block. A balance appears at its first change.
-It refuses a block file or a cluster whose chain or history differs from the indexed one.
+It refuses a block file or a cluster whose chain, results or history differ from the indexed one.
 """
 
 import argparse
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, suppress
-
-from blake3 import blake3
+from typing import assert_never
 
 import kiroa
 
@@ -23,6 +22,8 @@ CREATE TABLE IF NOT EXISTS history (id TEXT PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS versions (
     height INTEGER PRIMARY KEY, block_hash BLOB NOT NULL, lineage BLOB NOT NULL
 );
+-- A lineage covers no result: a restored cluster can execute the same blocks under other rules.
+CREATE TABLE IF NOT EXISTS results (height INTEGER PRIMARY KEY, header_hash BLOB NOT NULL);
 -- An amount is text, because SQLite's integers end at 2^63 - 1.
 CREATE TABLE IF NOT EXISTS balances (
     address BLOB, asset INTEGER, amount TEXT NOT NULL, PRIMARY KEY (address, asset)
@@ -42,36 +43,51 @@ def iter_decoded(block: kiroa.Block) -> Iterator[tuple[int, kiroa.Transaction]]:
             yield position, kiroa.Transaction.decode(encoded)
 
 
-def list_addresses(transaction: kiroa.Transaction) -> list[bytes]:
-    """Returns the addresses whose balance `transaction` can change, except the fee recipient."""
+def list_accounts(transaction: kiroa.Transaction) -> list[tuple[bytes, int]]:
+    """Returns the address and asset of each balance that `transaction` can change.
+
+    The block's fee recipient is not included.
+    """
     addresses = [transaction.sender, transaction.fee_payer or transaction.sender]
-    match transaction.operation:
-        case kiroa.Transfer(outputs=outputs):
-            addresses += [output.recipient for output in outputs]
-        case kiroa.Sweep(recipient=recipient) | kiroa.Mint(recipient=recipient):
-            addresses.append(recipient)
-    return addresses
+    leg_accounts = []
+    match operation := transaction.operation:
+        case kiroa.Transfer():
+            addresses += [output.recipient for output in operation.outputs]
+        case kiroa.Sweep() | kiroa.Mint():
+            addresses.append(operation.recipient)
+        case kiroa.BurnFrozen():
+            addresses.append(operation.address)
+        case kiroa.Capture() | kiroa.Void():
+            addresses.append(operation.payer)
+        case kiroa.Exchange():
+            for leg in operation.legs:
+                leg_accounts += [(leg.payer, leg.asset), (leg.recipient, leg.asset)]
+        case kiroa.Burn() | kiroa.Hold() | kiroa.SetFrozen() | kiroa.SetIssuer():
+            pass
+        case kiroa.CreateAsset() | kiroa.SetMinFee() | kiroa.SetAuthority():
+            pass
+        case _:
+            assert_never(operation)
+    return [(address, transaction.asset) for address in addresses] + leg_accounts
 
 
 def create_chain_error(height: int) -> ValueError:
     return ValueError(f"the database has another chain at height {height}; index into a new one")
 
 
-def store_version(database: sqlite3.Connection, header: kiroa.Header) -> None:
-    row = header.height, header.block_hash, header.lineage
-    database.execute("INSERT INTO versions VALUES (?, ?, ?)", row)
-
-
-def migrate_database(database: sqlite3.Connection, client: kiroa.Client) -> None:
-    """Adds the last block's version to a database that has only state roots."""
-    height, state_root = database.execute("SELECT max(height), state_root FROM blocks").fetchone()
-    if height and not database.execute("SELECT 1 FROM versions").fetchone():
-        with closing(client.stream_changes(height)) as feed:
-            header = next(feed).header
-        if header.state_root != state_root:
+def check_last_result(database: sqlite3.Connection, client: kiroa.Client) -> None:
+    """Fails unless the cluster has the last indexed result. In one history, no result changes."""
+    query = """
+        SELECT height, state_root, lineage, header_hash
+        FROM blocks LEFT JOIN versions USING (height) LEFT JOIN results USING (height)
+        WHERE NOT EXISTS (SELECT 1 FROM history) ORDER BY height DESC LIMIT 1
+    """
+    for height, *stored in database.execute(query).fetchall():
+        header = client.get_result(height).header
+        expected = header.state_root, header.lineage, header.compute_hash()
+        # An earlier version of this program stored only the first one or two.
+        if any(value not in (None, other) for value, other in zip(stored, expected, strict=True)):
             raise create_chain_error(height)
-        with database:
-            store_version(database, header)
 
 
 def check_indexed_block(database: sqlite3.Connection, block: kiroa.Block) -> None:
@@ -81,26 +97,16 @@ def check_indexed_block(database: sqlite3.Connection, block: kiroa.Block) -> Non
         raise create_chain_error(block.height)
 
 
-def check_parent(database: sqlite3.Connection, header: kiroa.Header) -> None:
-    """Fails unless `header` follows the indexed block below it, if there is one."""
-    query = "SELECT lineage FROM versions WHERE height = ?"
-    parent = database.execute(query, (header.height - 1,)).fetchone()
-    if parent and blake3(parent[0] + header.block_hash).digest() != header.lineage:
-        raise create_chain_error(header.height - 1)
-
-
 def index_block(
     database: sqlite3.Connection, block: kiroa.Block, changes: kiroa.BlockChanges, history_id: str
 ) -> None:
     """Stores all of `block`, or nothing."""
     if block.compute_hash() != changes.header.block_hash:
         raise ValueError(f"the block file lacks the committed block {changes.header.height}")
-    check_parent(database, changes.header)
-    statuses, rows, accounts = changes.list_statuses(), [], set()
+    statuses, rows, accounts = changes.list_statuses(), [], set[tuple[bytes, int]]()
     for position, transaction in iter_decoded(block):
         rows.append((transaction.compute_id(), block.height, position, statuses[position].name))
-        for address in [*list_addresses(transaction), block.fee_recipient]:
-            accounts.add((address, transaction.asset))
+        accounts.update(list_accounts(transaction), [(block.fee_recipient, transaction.asset)])
     balances = [
         (address, asset, str(kiroa.decode_counter(value)))
         for address, asset in accounts
@@ -109,9 +115,11 @@ def index_block(
     with database:
         database.executemany("INSERT INTO transactions VALUES (?, ?, ?, ?)", rows)
         database.executemany("REPLACE INTO balances VALUES (?, ?, ?)", balances)
-        state_root = changes.header.state_root
-        database.execute("INSERT INTO blocks VALUES (?, ?)", (block.height, state_root))
-        store_version(database, changes.header)
+        header = changes.header
+        database.execute("INSERT INTO blocks VALUES (?, ?)", (block.height, header.state_root))
+        version = block.height, header.block_hash, header.lineage
+        database.execute("INSERT INTO versions VALUES (?, ?, ?)", version)
+        database.execute("INSERT INTO results VALUES (?, ?)", (block.height, header.compute_hash()))
         database.execute("INSERT OR IGNORE INTO history VALUES (?)", (history_id,))
 
 
@@ -122,7 +130,7 @@ def open_client(database: sqlite3.Connection, directory: str) -> kiroa.Client:
 
 
 def index_file(database: sqlite3.Connection, client: kiroa.Client, path: str) -> None:
-    migrate_database(database, client)
+    check_last_result(database, client)
     (indexed_height,) = database.execute("SELECT max(height) FROM blocks").fetchone()
     feed = None
     for block in kiroa.read_block_file(path):

@@ -1,6 +1,7 @@
 """The change feed, and the example indexer."""
 
 import dataclasses
+import json
 import shutil
 import sqlite3
 import subprocess
@@ -246,6 +247,78 @@ def test_indexer_refuses_to_resume_on_another_chain(start_cluster, dense, tmp_pa
     assert run_indexer(cluster, blocks).returncode == 0
     with closing(sqlite3.connect(database_path)) as database:
         assert database.execute("SELECT count(*) FROM blocks").fetchone() == (len(blocks),)
+
+
+def index_file(cluster, block_path, database_path):
+    command = [sys.executable, REPOSITORY / "python/examples/indexer.py", "--blocks", block_path]
+    command += ["--dir", cluster.directory, "--database", database_path]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+
+def test_indexer_has_the_balances_of_every_operation_of_rules_2(start_cluster, tmp_path):
+    issuer, *holders = (kiroa.SigningKey(bytes([index]) * 32) for index in range(1, 7))
+    buyer, seller, payer, voided, thief = holders
+    genesis = {
+        "chain_id": 1,
+        "min_fee": 1,
+        "rules": 2,
+        "authority": issuer.address.hex(),
+        "assets": [{"id": asset, "issuer": issuer.address.hex()} for asset in (0, 7)],
+        "balances": [
+            {"address": key.address.hex(), "asset": asset, "amount": 1000}
+            for key in (issuer, *holders)
+            for asset in (0, 7)
+        ],
+    }
+    (tmp_path / "genesis.json").write_text(json.dumps(genesis))
+
+    def sign_operation(nonce, operation, *keys):
+        body = kiroa.Transaction(
+            chain_id=1, sender=keys[0].address, nonce=nonce, fee=4, operation=operation
+        )
+        return body.assemble([body.sign_for(key.address, key) for key in keys])
+
+    hold = kiroa.Hold(issuer.address, 600, 100)
+    first = [sign_operation(0, hold, key) for key in (payer, voided)]
+    first.append(sign_operation(0, kiroa.SetFrozen(thief.address, True), issuer))
+    exchange = kiroa.Exchange([kiroa.Leg(seller.address, buyer.address, 7, 30)])
+    second = [
+        sign_operation(0, exchange, buyer, seller),
+        sign_operation(1, kiroa.Capture(payer.address, 0, 0, 100), issuer),
+        sign_operation(2, kiroa.Void(voided.address, 0, 0), issuer),
+        sign_operation(3, kiroa.BurnFrozen(thief.address, 900), issuer),
+    ]
+    blocks = [kiroa.Block.from_transactions(1, bytes(32), first)]
+    blocks.append(kiroa.Block.from_transactions(2, bytes(32), second))
+    kiroa.write_block_file(tmp_path / "blocks.bin", blocks)
+    cluster = start_cluster(FEED, tmp_path / "genesis.json")
+    client = cluster.open_client()
+    assert not any(any(result.receipts) for result in client.submit_blocks(blocks))
+    assert index_file(cluster, tmp_path / "blocks.bin", tmp_path / "index.sqlite").returncode == 0
+    with closing(sqlite3.connect(tmp_path / "index.sqlite")) as database:
+        rows = database.execute("SELECT * FROM balances").fetchall()
+    indexed = {(address, asset): int(amount) for address, asset, amount in rows}
+    for account in [(key.address, asset) for key in (issuer, *holders) for asset in (0, 7)]:
+        assert indexed.get(account, 1000) == client.get_balance(*account)
+
+
+def test_indexer_refuses_other_results_of_the_same_blocks(start_cluster, dense, tmp_path):
+    cluster, database_path = start_cluster(FEED), tmp_path / "index.sqlite"
+    flags = f"--shards 1 --rules 1,2@2 {FEED}"
+    other = Cluster(tmp_path / "other", dense.genesis_path, flags, cluster.resources)
+    other.start_all_nodes()
+    # Only the status of this timestamp depends on the rules; the state roots are equal.
+    timestamp = b"\xff" + bytes(8)
+    blocks = [kiroa.Block.from_transactions(it, bytes(32), [timestamp]) for it in (1, 2, 3)]
+    for source in (cluster, other):
+        list(source.open_client().submit_blocks(blocks))
+    kiroa.write_block_file(tmp_path / "prefix.bin", blocks[:2])
+    kiroa.write_block_file(tmp_path / "blocks.bin", blocks)
+    assert index_file(cluster, tmp_path / "prefix.bin", database_path).returncode == 0
+    with closing(sqlite3.connect(database_path)) as database, database:
+        database.execute("DELETE FROM history")
+    assert "another chain" in index_file(other, tmp_path / "blocks.bin", database_path).stderr
+    assert index_file(cluster, tmp_path / "blocks.bin", database_path).returncode == 0
 
 
 def test_feed_and_proofs_continue_through_two_splits(start_cluster, dense):
