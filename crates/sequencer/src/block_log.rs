@@ -8,9 +8,10 @@ mod recovery;
 mod tests;
 
 use std::{
-    fs::{File, TryLockError},
-    io::{self, Write},
+    fs::{self, File, TryLockError},
+    io::{self, Read, Seek, Write},
     ops::RangeInclusive,
+    os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
     sync::Arc,
 };
@@ -40,6 +41,11 @@ pub enum BlockLogError {
     /// Another process has the file open.
     #[error("another sequencer is using it")]
     Locked,
+    /// Another process has changed a file of the open log.
+    #[error(
+        "{0} was deleted, moved or overwritten while the sequencer was running; a deleted file is saved beside it as .deleted-LENGTH"
+    )]
+    Replaced(PathBuf),
     /// The file does not exist, although the cluster is above its genesis.
     #[error(
         "it does not exist, but the cluster is at height {0}; copy the chain's block file there. For a cluster that is still at its snapshot, an empty file begins a new log, from which no gateway can build an index"
@@ -140,12 +146,26 @@ pub(crate) struct BlockLog {
     checksums: ChecksumFile,
     /// 0 until [`Self::recover`] has succeeded.
     end_offset: u64,
+    /// The block file and the checksum file with their paths; none on a memory disk.
+    named_files: Vec<(PathBuf, Arc<File>)>,
 }
 
 fn append_extension(path: &Path, extension: &str) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(format!(".{extension}"));
     name.into()
+}
+
+/// Stores `contents` durably at `path`, after anything that is there.
+fn store_copy(mut contents: impl Read, path: &Path) -> io::Result<()> {
+    let mut copy = File::options().create(true).append(true).open(path)?;
+    io::copy(&mut contents, &mut copy)?;
+    copy.sync_all()?;
+    sync_parent(path)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path::absolute(path)?.with_file_name("."))?.sync_all()
 }
 
 /// Finds the change to rules 2 in the log at `path`, for a new cluster that will replay it.
@@ -168,9 +188,12 @@ impl BlockLog {
         }
         // The file may have just been copied here.
         file.sync_all()?;
-        let checksum_file = options.open(append_extension(path, CHECKSUM_EXTENSION))?;
-        File::open(path::absolute(path)?.with_file_name("."))?.sync_all()?;
-        Self::from_files(path, Arc::new(file), Arc::new(checksum_file))
+        let checksum_path = append_extension(path, CHECKSUM_EXTENSION);
+        let (file, checksum_file) = (Arc::new(file), Arc::new(options.open(&checksum_path)?));
+        sync_parent(path)?;
+        let mut log = Self::from_files(path, file.clone(), checksum_file.clone())?;
+        log.named_files = vec![(path.to_owned(), file), (checksum_path, checksum_file)];
+        Ok(log)
     }
 
     fn from_files(
@@ -183,6 +206,7 @@ impl BlockLog {
             blocks,
             checksums: ChecksumFile::open(checksum_file)?,
             end_offset: 0,
+            named_files: Vec::new(),
         })
     }
 
@@ -262,14 +286,40 @@ impl BlockLog {
         Ok(std::iter::from_fn(move || read_block().transpose()))
     }
 
+    /// Fails unless the paths still name the open files. It copies a file that has no name left,
+    /// because the end of this process would delete it.
+    fn check_paths(&self) -> Result<(), BlockLogError> {
+        let mut result = Ok(());
+        for (path, file) in &self.named_files {
+            let opened = file.metadata()?;
+            if fs::metadata(path)
+                .is_ok_and(|it| (it.dev(), it.ino()) == (opened.dev(), opened.ino()))
+            {
+                continue;
+            }
+            if opened.nlink() == 0 {
+                (&**file).rewind()?;
+                let copy_path = append_extension(path, &format!("deleted-{}", opened.len()));
+                store_copy(&**file, &copy_path)?;
+                tracing::error!(copy = %copy_path.display(), "saved a deleted file of the log");
+            }
+            result = result.and(Err(BlockLogError::Replaced(path.clone())));
+        }
+        result
+    }
+
     /// Returns once `block` is durable. After a failure, the log must be opened again.
-    pub(crate) fn append_block(&mut self, block: &Block) -> io::Result<()> {
+    pub(crate) fn append_block(&mut self, block: &Block) -> Result<(), BlockLogError> {
         assert!(self.end_offset > 0, "the log is recovered before an append");
+        if self.blocks.get_length()? != self.end_offset {
+            return Err(BlockLogError::Replaced(self.path.clone()));
+        }
         self.blocks.write_at(self.end_offset, block.as_bytes())?;
         self.blocks.sync_data()?;
         self.end_offset += block.as_bytes().len() as u64;
         let entry = BlockEntry::new(block, self.end_offset);
         self.checksums.write_block(block.context().height, entry)?;
-        self.checksums.sync_data()
+        self.checksums.sync_data()?;
+        self.check_paths()
     }
 }

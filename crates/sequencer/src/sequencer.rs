@@ -215,7 +215,7 @@ impl Sequencer {
                 path: self.log_path.clone(),
                 cause,
             };
-            self.log = written.map_err(|cause| locate_error(cause.into()))?;
+            self.log = written.map_err(locate_error)?;
             let result = commit_block(&self.client, submission).await?;
             self.log.record_result(&result).map_err(locate_error)?;
             self.mempool.handle_commit(&block, &result);

@@ -3,8 +3,6 @@
 //! Nothing is written or submitted until every uncommitted block has passed, so a refusal leaves
 //! both files and the cluster unchanged, and the next start refuses them again.
 
-use std::{fs::File, io::Write, path};
-
 use kiroa_types::{
     BLOCK_FILE_MAGIC, Block, BlockFileError, Header, Rules, StateVersion, limits::MAX_BLOCK_BYTES,
 };
@@ -14,6 +12,7 @@ use super::{
     checksums::{BlockEntry, ResultEntry},
     contents::{begins_with_height, has_valid_signatures, is_incomplete_block, needs_rules_2},
     reader::{LogReader, open_reader},
+    store_copy,
 };
 
 const FIRST_OFFSET: u64 = BLOCK_FILE_MAGIC.len() as u64;
@@ -209,10 +208,7 @@ impl BlockLog {
             });
         }
         let copy_path = append_extension(&self.path, &format!("removed-{offset}"));
-        let mut copy = File::options().create(true).append(true).open(&copy_path)?;
-        copy.write_all(&tail)?;
-        copy.sync_all()?;
-        File::open(path::absolute(&copy_path)?.with_file_name("."))?.sync_all()?;
+        store_copy(&tail[..], &copy_path)?;
         let copy = copy_path.display();
         tracing::warn!(offset, %copy, "removing the incomplete last block of the log");
         self.blocks.set_length(offset)?;

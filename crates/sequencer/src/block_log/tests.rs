@@ -389,3 +389,40 @@ fn foreign_or_locked_log_is_refused() {
     let _log = BlockLog::open(&path).unwrap();
     assert!(matches!(BlockLog::open(&path), Err(BlockLogError::Locked)));
 }
+
+#[test]
+fn append_fails_once_a_file_is_deleted_replaced_or_overwritten() {
+    let (blocks, cluster) = (create_chain(&[1, 1]), Cluster::new(&[]));
+    for (name, is_removed, is_written) in [
+        (BLOCK_NAME, true, false),
+        (BLOCK_NAME, true, true),
+        (BLOCK_NAME, false, true),
+        (CHECKSUM_NAME, true, false),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let mut log = BlockLog::open(&directory.path().join(BLOCK_NAME)).unwrap();
+        let state = ClusterState {
+            committed: cluster.get_header(),
+            base: cluster.get_header(),
+            rules: Rules::default(),
+            ancestor: None,
+        };
+        log.recover(&state).unwrap();
+        log.append_block(&blocks[0]).unwrap();
+        if is_removed {
+            fs::remove_file(directory.path().join(name)).unwrap();
+        }
+        if is_written {
+            fs::write(directory.path().join(name), BLOCK_FILE_MAGIC).unwrap();
+        }
+        let result = log.append_block(&blocks[1]);
+        assert!(matches!(result, Err(BlockLogError::Replaced(path)) if path.ends_with(name)));
+        let bytes = encode_blocks(&blocks);
+        let copy =
+            fs::read((directory.path()).join(format!("{BLOCK_NAME}.deleted-{}", bytes.len())));
+        assert_eq!(
+            copy.ok(),
+            (name == BLOCK_NAME && is_removed).then_some(bytes)
+        );
+    }
+}
