@@ -2,7 +2,15 @@
 //!
 //! A block's transactions come from the block file, and its results from the change feed.
 
-use std::{convert::Infallible, fs::File, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    fs::File,
+    io::BufReader,
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -45,8 +53,10 @@ pub(crate) struct Follower {
     block_path: PathBuf,
     /// Unbuffered, because the sequencer may replace the bytes after the committed blocks.
     reader: Option<BlockReader<File>>,
-    /// The index may have been at this height before the start, so nothing is published below it.
+    /// An earlier gateway may have reported this height, so nothing is published below it.
     start_height: u64,
+    /// The cluster's height at the start, up to which the first schedule of `chain` is final.
+    committed_height: u64,
     /// The headers from height 0 to the cluster's base, while the index is below that.
     replayed_headers: Vec<Header>,
 }
@@ -98,6 +108,17 @@ fn read_genesis(client: &Client, options: &GatewayOptions) -> Result<GenesisReco
     Ok(genesis)
 }
 
+/// Returns the height of the last complete block. Damage is reported once its block has committed.
+fn find_last_height(block_path: &Path) -> Option<u64> {
+    let mut reader = BlockReader::new(BufReader::new(File::open(block_path).ok()?)).ok()?;
+    match reader.find_block(|_| false) {
+        Err(BlockFileError::HeightGap {
+            previous_height, ..
+        }) => Some(previous_height),
+        _ => reader.last_height(),
+    }
+}
+
 impl Follower {
     /// Resumes from `index`, after checking that it is whole and has the cluster's results.
     pub(crate) async fn start(
@@ -109,7 +130,7 @@ impl Follower {
         // The schedule is final only up to a committed height.
         let highest = end_heights.last().map(|&it| it.max(base.version.height));
         wait_for_header(&client, highest).await?;
-        let start_height = wait_for_header(&client, None).await?.version.height;
+        let committed_height = wait_for_header(&client, None).await?.version.height;
         let ledger = fetch_ledger(&client).await?;
         let chain = index.read_chain(ledger)?;
         let indexed_height = chain.as_ref().map(|it| it.version.height);
@@ -139,8 +160,11 @@ impl Follower {
             index.check_unnumbered_writes(chain.version.height, &options.block_path)?;
             Ok(chain)
         })?;
+        // A cluster that is being rebuilt or restored still lacks blocks that had committed.
+        let logged_height = block_in_place(|| find_last_height(&options.block_path));
         Ok(Self {
-            start_height,
+            start_height: committed_height.max(logged_height.unwrap_or(0)),
+            committed_height,
             client,
             index,
             chain,
@@ -152,7 +176,7 @@ impl Follower {
 
     /// Makes the schedule of `self.chain` final for the committed `height`.
     async fn update_ledger(&mut self, height: u64) -> Result<(), GatewayError> {
-        if height > self.start_height {
+        if height > self.committed_height {
             self.chain.ledger = fetch_ledger(&self.client).await?;
         }
         Ok(())

@@ -58,6 +58,14 @@ pub enum IndexError {
         /// The failure.
         cause: fjall::Error,
     },
+    /// A write has failed. Its database refuses later ones until it is opened again.
+    #[error("cannot write {path}: {cause}")]
+    Write {
+        /// The database's directory.
+        path: PathBuf,
+        /// The failure.
+        cause: fjall::Error,
+    },
     /// Another process has the index open.
     #[error("another gateway is using {0}")]
     Locked(PathBuf),

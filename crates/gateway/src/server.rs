@@ -8,12 +8,17 @@ mod transactions;
 
 use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use axum::{Router, extract::ConnectInfo};
+use axum::{Router, extract::ConnectInfo, http::StatusCode};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use kiroa_client::{Client, ClientError};
 use kiroa_sequencer::MempoolClient;
-use tokio::{net::TcpListener, sync::Semaphore, task::spawn_blocking, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+    time::sleep,
+};
 use tower::ServiceExt;
 
 use self::{error::HttpError, limits::RateLimiter};
@@ -98,6 +103,8 @@ struct Gateway {
     mempool: MempoolClient,
     block_path: PathBuf,
     limiter: RateLimiter,
+    /// Ends the gateway after a handler's write has failed.
+    write_failures: mpsc::Sender<IndexError>,
 }
 
 impl Gateway {
@@ -125,6 +132,16 @@ impl Gateway {
         let mut heights = self.heights.received.subscribe();
         let received = heights.wait_for(|&it| it > height).await;
         *received.expect("`self` holds the sender")
+    }
+
+    /// Converts `cause`, and ends the gateway if only a restart can repair the index.
+    fn report_index_error(&self, cause: IndexError) -> HttpError {
+        if !matches!(cause, IndexError::Write { .. }) {
+            return cause.into();
+        }
+        let error = HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "storage_failure", &cause);
+        self.write_failures.try_send(cause).ok();
+        error
     }
 
     /// Names the block file in a failure to read it.
@@ -184,6 +201,7 @@ pub async fn run_gateway(
 ) -> Result<Infallible, GatewayError> {
     let index = Arc::new(Index::open(&options.index_directory)?);
     let heights = Heights::default();
+    let (write_failures, mut write_failure) = mpsc::channel(1);
     let gateway = Arc::new(Gateway {
         client: client.clone(),
         index: index.clone(),
@@ -192,6 +210,7 @@ pub async fn run_gateway(
         mempool: MempoolClient::new(options.mempool_address),
         block_path: options.block_path.clone(),
         limiter: RateLimiter::new(options.rate_limits),
+        write_failures,
     });
     // Dropping the set ends its tasks.
     let mut tasks = tokio::task::JoinSet::new();
@@ -199,5 +218,8 @@ pub async fn run_gateway(
     tasks.spawn(accept_connections(listener, router));
     tasks.spawn(async move { gateway.limiter.remove_idle_clients().await });
     let follower = Follower::start(client, index, &options).await?;
-    follower.run(heights).await
+    tokio::select! {
+        result = follower.run(heights) => result,
+        Some(cause) = write_failure.recv() => Err(cause.into()),
+    }
 }

@@ -203,7 +203,10 @@ impl Store {
         for Entry { key, value } in entries {
             batch.insert(&self.entries, key, value);
         }
-        batch.commit().map_err(|it| self.locate_error(it))?;
+        batch.commit().map_err(|cause| IndexError::Write {
+            path: self.path.clone(),
+            cause,
+        })?;
         let _guard = self.refresh_lock.lock();
         let snapshot = take_snapshot(&self.entries);
         let previous = std::mem::replace(&mut *self.snapshot.lock(), snapshot);

@@ -30,7 +30,7 @@ impl HttpError {
     }
 
     pub(super) fn catching_up() -> Self {
-        let message = "the index has not reached the cluster's height yet";
+        let message = "the index has not reached the height of the cluster and the block file yet";
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message)
     }
 

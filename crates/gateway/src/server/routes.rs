@@ -5,7 +5,7 @@ use std::{fs::File, io, net::SocketAddr, os::unix::fs::FileExt, sync::Arc, time:
 use axum::{
     Json, Router,
     extract::{
-        ConnectInfo, DefaultBodyLimit, Path, Query, State,
+        ConnectInfo, DefaultBodyLimit, Path, Query, RawQuery, State,
         rejection::{BytesRejection, PathRejection, QueryRejection},
     },
     http::{Method, StatusCode, Uri},
@@ -15,6 +15,7 @@ use axum::{
 use bytes::Bytes;
 use kiroa_ledger::{AssetRecord, ChainConfig, Envelope, Ledger, RecordId, resolve_authority};
 use kiroa_types::{Hash, Runtime};
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -236,8 +237,17 @@ async fn list_history(
 async fn search_memo(
     State(gateway): State<Arc<Gateway>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    RawQuery(raw_query): RawQuery,
     query: Result<Query<MemoQuery>, QueryRejection>,
 ) -> Answer<HistoryPage> {
+    // `Query` replaces invalid UTF-8, which would select another memo.
+    if percent_decode_str(&raw_query.unwrap_or_default())
+        .decode_utf8()
+        .is_err()
+    {
+        let message = "the query is not UTF-8; pass such a memo as memo_hex";
+        return Err(HttpError::invalid_request(message));
+    }
     let Query(query) = query?;
     let memo = match (query.memo, query.memo_hex) {
         (Some(text), None) => Ok(text.into_bytes()),
@@ -320,15 +330,18 @@ async fn read_page(
         let message = format!("limit is {limit}, expected 1 to {MAX_PAGE_LENGTH}");
         return Err(HttpError::invalid_request(message));
     }
-    let height = gateway.wait_for_chain(0).await?.version.height;
-    let mut newest = Position {
+    let report_cursor = || HttpError::invalid_request("cursor is not the next_cursor of a page");
+    let cursor = query
+        .cursor
+        .map(|text| parse_cursor(&text).ok_or_else(report_cursor));
+    let cursor = cursor.transpose()?;
+    // The cursor may come from a gateway that is ahead of this one.
+    let min_height = cursor.map_or(0, |it| it.height);
+    let height = gateway.wait_for_chain(min_height).await?.version.height;
+    let newest = cursor.unwrap_or(Position {
         height,
         index: u32::MAX,
-    };
-    if let Some(text) = &query.cursor {
-        let message = "cursor is not the next_cursor of a page";
-        newest = newest.min(parse_cursor(text).ok_or(HttpError::invalid_request(message))?);
-    }
+    });
     gateway.limiter.admit_transactions(peer.ip(), limit)?;
     let read_entries = move |gateway: &Gateway| {
         let receipts = gateway.index.list_receipts(&list, newest, limit + 1)?;

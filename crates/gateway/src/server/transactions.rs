@@ -41,8 +41,10 @@ impl Gateway {
         height: u64,
     ) -> Result<(), HttpError> {
         let subjects = Vec::from_iter(inquiries.iter().map(|it| it.subject));
-        let reports =
-            self.run_blocking(move |it| Ok(it.resolver.find_final_states(&subjects, height)?));
+        let reports = self.run_blocking(move |gateway| {
+            let reports = gateway.resolver.find_final_states(&subjects, height);
+            reports.map_err(|cause| gateway.report_index_error(cause))
+        });
         for (inquiry, report) in inquiries.into_iter().zip(reports.await?) {
             if let Some(report) = report {
                 inquiry.report = report;

@@ -4,20 +4,22 @@ use std::{
     collections::HashMap,
     fs,
     os::unix::fs::FileExt,
+    process::{Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
+use kiroa_config::PortReservation;
 use kiroa_gateway::{GatewayClient, PageQuery, TransactionReport, TransactionState::Committed};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
 
 use super::network::{BALANCE, Devnet, Wallets, compute_id, send_signal};
-use crate::fixture::{TIMEOUT, assert_refused, wait_until};
+use crate::fixture::{PROGRAM, Process, TIMEOUT, assert_refused, wait_until};
 
 const SENDER_COUNT: usize = 8;
 const REQUEST_SIZE: u64 = 10;
@@ -232,4 +234,41 @@ async fn history_and_proof_name_a_block_file_with_a_flipped_bit() {
         }
         file.write_all_at(&[payment[index]], offset).unwrap();
     }
+}
+
+#[tokio::test]
+async fn gateway_exits_after_a_failed_write_of_rejections() {
+    let (devnet, ports) = (Devnet::start(""), PortReservation::new(1).unwrap());
+    let address = format!("127.0.0.1:{}", ports.base_port);
+    let script = format!(
+        "trap '' XFSZ; exec \"$0\" gateway --dir network --index-dir index --listen {address}"
+    );
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", &script, PROGRAM])
+        .current_dir(&devnet.directory);
+    let mut gateway = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let client = GatewayClient::new(&format!("http://{address}")).unwrap();
+    client
+        .commit_transactions(&[b"malformed"], TIMEOUT)
+        .await
+        .unwrap();
+    // The rejections of the next request exceed this, and the empty blocks of a stripe do not.
+    let size = Some(200_000);
+    let limit = Rlimit {
+        current: size,
+        maximum: size,
+    };
+    prlimit(Some(Pid::from_child(&gateway.0)), Resource::Fsize, limit).unwrap();
+    let malformed = Vec::from_iter((0..4096u32).map(u32::to_le_bytes));
+    let result = client
+        .submit_transactions(&malformed, std::time::Duration::ZERO)
+        .await;
+    let error = result.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    wait_until("the gateway exits", || {
+        gateway.0.try_wait().unwrap().is_some()
+    });
+    let log = std::io::read_to_string(gateway.0.stderr.take().unwrap()).unwrap();
+    assert!(log.contains("cannot write index/rejections"), "{log}");
 }

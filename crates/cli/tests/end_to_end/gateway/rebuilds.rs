@@ -5,9 +5,13 @@ use std::fs;
 use kiroa_config::Cluster;
 use kiroa_gateway::TransactionReport;
 use kiroa_ledger::TransactionBody;
+use kiroa_types::{Block, BlockContext, encode_batch};
+use tokio::task::block_in_place;
 
-use super::network::{Devnet, Wallets};
-use crate::fixture::{THREAD_FLAGS, assert_refused, run_successfully};
+use super::network::{BALANCE, Devnet, Wallets};
+use crate::fixture::{
+    POLL_INTERVAL, THREAD_FLAGS, assert_refused, encode_block_file, run_successfully,
+};
 
 /// Removes everything from the directory of the stopped `devnet`, except `kept_names`.
 fn remove_files_except(devnet: &Devnet, kept_names: &[&str]) {
@@ -69,6 +73,36 @@ async fn rebuild_refuses_a_damaged_signature_and_keeps_the_file() {
         "blocks.bin: its block of height",
     );
     assert_eq!(fs::read(&path).unwrap(), bytes);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_answers_nothing_until_a_rebuild_has_every_block() {
+    const BLOCK_COUNT: u64 = 200;
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    devnet.stop();
+    remove_files_except(&devnet, &[]);
+    let create_block = |height| {
+        let context = BlockContext {
+            height,
+            fee_recipient: [0; 32],
+        };
+        let batch =
+            (height == BLOCK_COUNT).then(|| encode_batch(&[wallets.sign_payment(0, 1, 0, 5)]));
+        Block::from_batches(context, batch.as_slice()).unwrap()
+    };
+    let blocks = Vec::from_iter((1..=BLOCK_COUNT).map(create_block));
+    fs::write(devnet.get_path("blocks.bin"), encode_block_file(&blocks)).unwrap();
+    let (client, address) = (devnet.client.clone(), *wallets.get_address(1));
+    let first_answer = tokio::spawn(async move {
+        loop {
+            match client.get_account(&address, None).await {
+                Err(error) if error.is_retryable() => tokio::time::sleep(POLL_INTERVAL).await,
+                result => return result.unwrap(),
+            }
+        }
+    });
+    block_in_place(|| devnet.restart());
+    assert_eq!(first_answer.await.unwrap().balances[0].amount, BALANCE + 5);
 }
 
 /// Follows docs/gateway.md, "After a restore", for the stopped `devnet` and the files `kept_names`.

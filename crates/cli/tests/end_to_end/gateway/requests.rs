@@ -71,6 +71,7 @@ async fn bad_requests_get_errors_that_name_the_cause() {
         ("GET /v1/transactions/12", "", 400, "hex"),
         ("GET /v1/transactions", "", 400, "either memo or memo_hex"),
         ("GET /v1/transactions?memo=", "", 400, "the memo is empty"),
+        ("GET /v1/transactions?memo=caf%E9", "", 400, "not UTF-8"),
         ("GET /v1/transactions?memo=a&limit=0", "", 400, "limit is 0"),
         (
             &format!("{account}/transactions?cursor=x"),
@@ -129,4 +130,18 @@ async fn client_above_a_rate_limit_is_refused_until_it_slows_down() {
             assert_eq!(answer.to_string().contains(unit), expected_status == 429);
         }
     }
+}
+
+/// Such a cursor comes from another gateway, which is ahead.
+#[tokio::test]
+async fn page_waits_for_the_height_of_its_cursor() {
+    let devnet = Devnet::start("");
+    let height = devnet.client.get_status().await.unwrap().height + 3;
+    let request = format!("GET /v1/transactions?memo=a&cursor={height}-0");
+    let status = send_request(&devnet, &request, "").await.0;
+    let indexed_height = devnet.client.get_status().await.unwrap().height;
+    assert!(
+        status == 503 || (status == 200 && indexed_height >= height),
+        "{status}"
+    );
 }
