@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 use super::{
     damage::{corrupt_file, create_backup, forge_part, rewrite_object},
     *,
@@ -39,15 +41,9 @@ fn backup_writes_nothing_while_its_directory_is_gone() {
     let (backup, ports) = start_backup(&fixture);
     fixture.submit_prefix(7);
     wait_for_height_metric(&ports, 7);
-    // A write that has begun may create the directory again, so a file occupies its path.
-    let occupy_path = || {
-        fs::remove_dir_all(&location)
-            .ok()
-            .or(Some(()))
-            .and(fs::write(&location, "").ok())
-    };
-    fs::rename(&location, &detached).unwrap();
-    wait_until("a file has the path", || occupy_path().is_some());
+    // A write that has begun could create the directory again, so a file takes its path until then.
+    fs::write(&detached, "").unwrap();
+    renameat_with(CWD, &location, CWD, &detached, RenameFlags::EXCHANGE).unwrap();
     wait_for_error(&ports);
     let error_count = read_metric(ports.base_port, "errors_total").unwrap();
     fs::remove_file(&location).unwrap();
