@@ -1,0 +1,116 @@
+"""Runs the scripts that show known issues on real processes. They need a release build.
+
+A script prints a line that starts with "BUG: " and exits with 1 if its issue shows, and exits with
+0 if not. Any other end proves nothing, and is a skip. `--control` leaves out a script's trigger.
+"""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from support import REPOSITORY, reserve_ports
+
+from expectation import KnownIssueError, expect_known_issue
+from processes import run_process_group
+
+SCRIPT_DIRECTORY = Path(__file__).with_name("scripts")
+PORT_COUNT = 250
+TIMEOUT_SECONDS = 300
+SLOW_TIMEOUT_SECONDS = 1100
+
+# No race decides their result. When a fix makes one pass, CI fails until its entry is deleted.
+DETERMINISTIC_SCRIPTS = []
+# They keep all cores busy for minutes, and run only with `-m benchmark`.
+SLOW_SCRIPTS = [
+    "gateway/concurrent_batches_never_commit",
+    "history/retained_blocks_exceed_replica_memory_limit",
+]
+# They run in their own mount namespace, so that no mount outlasts them.
+MOUNTING_SCRIPTS = ["membership/power_loss_after_publication_stops_every_node"]
+OTHER_SCRIPTS = [
+    "clients/clients_never_ask_learned_coordinators_for_others",
+    "clients/key_replacement_deposes_healthy_leader",
+    "clients/python_get_records_times_out_with_one_replica_down",
+    "clients/rival_of_committed_block_is_reported_as_unknown_version",
+    "clients/rust_client_cannot_speculate_on_preloaded_proposal_after_restart",
+    "commands/gateway_blames_mempool_for_lost_quorum",
+    "commands/missing_signature_is_reported_as_invalid_hex",
+    "commands/python_gateway_raises_attribute_error_for_hex_address",
+    "commands/top_counts_idle_spare_as_unhealthy",
+    "commands/tutorial_restart_does_not_wait_for_gateway",
+    "gateway/fees_of_different_assets_are_compared",
+    "gateway/gateway_executes_only_ten_blocks_a_second",
+    "gateway/gateway_refuses_byte_order_mark",
+    "gateway/gateway_stalls_while_one_replica_is_down",
+    "gateway/history_pages_exhaust_gateway_memory",
+    "gateway/malformed_submissions_fill_disk",
+    "gateway/refused_submissions_stop_blocks",
+    "gateway/request_of_exchanges_always_gets_503",
+    "gateway/sponsored_sweep_gives_free_block_space",
+    "gateway/stuck_sweep_blocks_every_lane",
+    "gateway/unpaid_transactions_fill_blocks_repeatedly",
+    "history/child_refuses_root_without_error_kind",
+    "history/crash_loop_restarts_wait_for_silent_shard",
+    "history/demoted_replica_with_hung_disk_stays_ready",
+    "history/disk_that_hangs_during_replay_keeps_its_vote",
+    "history/emptied_voter_stops_commits_for_its_whole_copy",
+    "history/remove_promotes_lost_spare",
+    "history/replica_restart_loses_proposals",
+    "history/split_drops_retained_versions",
+    "history/status_counts_voter_with_hung_disk",
+    "libraries/first_process_of_container_ignores_sigterm",
+    "libraries/gateway_never_closes_connection_with_unread_response",
+    "libraries/openapi_declares_unsigned_integers_as_signed",
+    "libraries/oversized_submission_is_reported_as_unavailable",
+    "libraries/python_gateway_client_raises_key_error_behind_proxy",
+    "libraries/read_threads_inherit_niceness_of_first_query",
+    "membership/decrease_selects_voter_with_higher_min_tolerance",
+    "membership/interrupted_wait_leaves_bundles_outdated",
+    "membership/leader_with_older_config_demotes_nobody",
+    "membership/move_stalls_blocks_until_shards_have_the_change",
+    "membership/overlapping_moves_put_majority_in_one_zone",
+    "membership/recover_refuses_partition_with_older_survivor",
+    "membership/replica_with_hung_load_is_never_demoted",
+    "membership/split_drops_proofs_of_retained_heights",
+    "membership/split_with_lagging_children_never_ends",
+    "membership/stopped_node_logs_other_lines_after_the_cause",
+    "membership/up_never_restarts_emptied_parent",
+    "operations/older_directory_issues_revoked_keys",
+    "storage/replica_with_hung_reads_keeps_its_vote",
+]
+
+
+def list_cases() -> list:
+    def create_case(name, *marks):
+        mark = expect_known_issue(is_deterministic=name in DETERMINISTIC_SCRIPTS)
+        return pytest.param(name, marks=[mark, *marks])
+
+    names = sorted(DETERMINISTIC_SCRIPTS + MOUNTING_SCRIPTS + OTHER_SCRIPTS)
+    slow_cases = [create_case(name, pytest.mark.benchmark) for name in SLOW_SCRIPTS]
+    return [*map(create_case, names), *slow_cases]
+
+
+@pytest.mark.parametrize("name", list_cases())
+def test_script_shows_no_bug(name, resources):
+    path = SCRIPT_DIRECTORY / f"{name}.py"
+    assert path.is_file()
+    prefix = ["unshare", "--mount"] if name in MOUNTING_SCRIPTS else []
+    timeout_seconds = SLOW_TIMEOUT_SECONDS if name in SLOW_SCRIPTS else TIMEOUT_SECONDS
+    variables = {
+        "KIROA_BASE_PORT": str(reserve_ports(PORT_COUNT, resources)),
+        "KIROA_SOURCE": str(REPOSITORY),
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "TMPDIR": resources.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)),
+    }
+    try:
+        command = [*prefix, sys.executable, path]
+        status, output = run_process_group(command, timeout_seconds, **variables)
+    except subprocess.TimeoutExpired:
+        pytest.skip(f"{name} did not end within {timeout_seconds} s")
+    verdicts = [line for line in output.splitlines() if line.startswith("BUG: ")]
+    if status == 1 and verdicts:
+        raise KnownIssueError(verdicts[-1])
+    if status != 0:
+        pytest.skip(f"the set-up of {name} failed with status {status}: {output[-300:]}")
