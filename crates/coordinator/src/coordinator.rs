@@ -279,6 +279,19 @@ impl Coordinator {
                 if let Some(split) = &mut self.split {
                     split.record_shard_revision(id, status.config_revision);
                 }
+                let committed_height = self.get_committed_height();
+                if !self.health.has_chain_rules(&status.build, committed_height)
+                    && outbox.get_protocol_version() >= 7
+                {
+                    let rules = self.rules_fence.rules().clone();
+                    outbox.send_message(
+                        from,
+                        Message::ChainRules {
+                            rules,
+                            committed_height,
+                        },
+                    );
+                }
                 self.health.record_status(id, status, &self.replicas)
             }
             (NodeId::Shard(id), Message::PathProbe(probe)) => self

@@ -126,6 +126,14 @@ pub enum Message {
     /// Replaces [`Message::ReplicaStatus`] once the replica has stored a divergence, so that no
     /// coordinator counts the status without it.
     DivergentStatus(kiroa_types::Divergence, Box<ReplicaStatus>),
+    /// Active coordinator to a shard that has reported other rules for a committed block, from
+    /// protocol 7 on. The shard stores nothing, so only this tells it to exit.
+    ChainRules {
+        /// The sender's schedule.
+        rules: Rules,
+        /// The sender's commit watermark.
+        committed_height: u64,
+    },
 }
 
 impl From<Envelope> for Message {

@@ -101,6 +101,12 @@ impl Message {
             Self::ReplicaStatus(status) | Self::DivergentStatus(_, status) => {
                 check_replica_status(status)
             }
+            Self::ChainRules {
+                rules,
+                committed_height,
+            } => {
+                rules.iter_schedule().count() <= MAX_LIST_LENGTH && *committed_height <= MAX_HEIGHT
+            }
             Self::PathProbe(probe) => probe.peers.len() <= MAX_LIST_LENGTH,
             Self::Query { .. }
             | Self::Divergence(_)

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
     Admitted, Backlogs, Body, Build, Envelope, Fence, Input, LiveAttempt, LiveAttempts, Machine,
-    Message, Metrics, Outbox, PartitionReplicas, SERIAL_SLICE, ShardStatus, SliceFailure,
-    SliceProgress, SliceReport, Timestamp, get_epoch_owner,
+    Message, Metrics, Outbox, PartitionReplicas, RulesClaim, RulesFence, SERIAL_SLICE, ShardStatus,
+    SliceFailure, SliceProgress, SliceReport, Timestamp, get_epoch_owner,
 };
 use kiroa_types::{
     BuildId, ClusterMembers, NodeId, ParsedRun, Partitioning, Runtime, StateVersion, Topology,
@@ -99,6 +99,20 @@ impl Shard {
                 self.install_live_attempts(now, live_attempts, partitions, outbox);
                 if is_status_requested || is_new_epoch {
                     self.send_status(now, from, outbox);
+                }
+            }
+            Message::ChainRules {
+                rules,
+                committed_height,
+            } if from == get_epoch_owner(self.fence.live_attempts().epoch) => {
+                let claim = RulesClaim {
+                    rules: &rules,
+                    committed_height,
+                    last_height: committed_height,
+                };
+                let mut rules_fence = RulesFence::new(self.build.rules.clone());
+                if let Err(error) = rules_fence.admit_claim(from, claim) {
+                    outbox.stop_node(error);
                 }
             }
             Message::PathProbe(probe) => {

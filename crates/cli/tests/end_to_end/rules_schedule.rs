@@ -116,3 +116,15 @@ fn schedule_that_no_node_can_start_with_is_refused() {
     }
     submit_through(&fixture, 8);
 }
+
+#[test]
+fn shard_with_other_rules_for_a_committed_height_exits() {
+    let mut fixture = start_cluster("--shards 2 --partitions 1");
+    submit_through(&fixture, 5);
+    fixture.supervisor.kill_node(NodeId::Shard(0)).unwrap();
+    write_rules(&fixture, "1,2@3");
+    let cause = "heights 3 to 5 were executed under rules version 1";
+    let output = assert_refused(&mut fixture.create_command("node --name shard-0"), cause);
+    assert_eq!(output.status.code(), Some(78));
+    submit_through(&fixture, 8);
+}

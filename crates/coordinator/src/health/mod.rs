@@ -252,7 +252,7 @@ impl Health {
 
     /// Returns whether `build` has this coordinator's rules for every block up to `height`. The
     /// state, and so the result of a block, depends on all of them (P1).
-    fn has_chain_rules(&self, build: &Build, height: u64) -> bool {
+    pub(crate) fn has_chain_rules(&self, build: &Build, height: u64) -> bool {
         (build.rules.check_against(&self.build.rules, height)).is_ok()
     }
 

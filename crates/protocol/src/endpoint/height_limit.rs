@@ -26,7 +26,12 @@ fn find_heights(message: &Message) -> Option<(u64, u64)> {
             Phase::Lead(leadership) => RulesClaim::from(leadership),
             _ => return None,
         },
-        Message::ReplicaStatus(status) => RulesClaim::from(&**status),
+        &Message::ChainRules {
+            committed_height, ..
+        } => return Some((committed_height, 0)),
+        Message::ReplicaStatus(status) | Message::DivergentStatus(_, status) => {
+            RulesClaim::from(&**status)
+        }
         _ => return None,
     };
     Some((claim.committed_height, claim.last_height))

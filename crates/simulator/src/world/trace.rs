@@ -141,6 +141,10 @@ fn describe_message(message: &Message) -> String {
         Message::OpenBuckets { height, buckets } => {
             format!("{} bytes of buckets of height {height}", buckets.len())
         }
+        Message::ChainRules {
+            rules,
+            committed_height,
+        } => format!("rules {rules} up to height {committed_height}"),
         Message::DiskProgress => "disk progress".into(),
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
