@@ -26,3 +26,7 @@ and the version at the block's height, so it took both kinds of shard for one bu
 **Cost.** During the rolling restart only the shards of the most common schedule work, as during an upgrade. The digest reads about 170 bytes for each transfer, and adds 12 bytes to a message.
 
 **Tests.** `p1_shards_with_different_schedules_share_no_block`, `p2_backup_that_declares_other_keys_refuses_the_program` and `p2_slice_that_declares_other_keys_refuses_a_relocation`.
+
+**The simulator** ran only rules 1, with one schedule. One seed in eight now ends with this procedure under faults, and its earlier phases are unchanged. Without both layers, 12 of the first 150 such seeds
+stopped with a divergence. `relocated_transactions_get_the_reference_inputs_p2` then failed at each of 12 seeds, at two of them with wrong inputs; with only the digests, none had a wrong input. A scenario that only dropped the summaries of
+one schedule's shards found no wrong input in 24 runs, because a chain's program seldom has the length that other keys need.

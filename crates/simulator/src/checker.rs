@@ -256,7 +256,7 @@ impl Checker {
             identity: self.build_identity(node),
             history_id,
             initial_replica_count: self.topology.replica_count,
-            rules: Default::default(),
+            rules: self.oracle.get_rules(),
             protocol_version: kiroa_types::PROTOCOL_VERSION,
         }
     }

@@ -218,7 +218,11 @@ impl<'a> Client<'a> {
         checker: &mut Checker,
     ) -> CheckResult<Option<StateVersion>> {
         let state = &checker.oracle.get_version(parent)?.state;
-        let block = self.scenario.workload.build_block(state, &mut self.random);
+        let is_scheduled = checker.oracle.has_rules_2(u64::MAX);
+        let block = (self.scenario.workload).build_block(state, is_scheduled, &mut self.random);
+        if checker.oracle.has_rules_2(parent.height + 1) {
+            checker.coverage.count_event("rules.block_of_version_2");
+        }
         let transaction_count = block.as_ref().map_or(0, Block::transaction_count);
         (checker.coverage).add_count("run.ordered_transactions", transaction_count as u64);
         block

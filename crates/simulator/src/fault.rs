@@ -242,6 +242,12 @@ pub enum FaultKind {
     /// The partitions are split, unless another change of the replicas is incomplete. The change spreads
     /// as for [`Self::SetReplicaCount`].
     Split,
+    /// Every node gets a `cluster.toml` with ledger rules 2, once in a run. Each takes that schedule at
+    /// its next start, or restarts just before the height. The selected nodes do not matter.
+    ScheduleRules {
+        /// The number of blocks between the highest one so far and the first of rules 2.
+        block_count: u64,
+    },
     /// Every partition gets a spare. The change spreads as for [`Self::SetReplicaCount`].
     AddSpares,
     /// The operator recovers the selected replicas into a new history, and accepts any loss. The

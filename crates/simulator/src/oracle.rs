@@ -6,11 +6,12 @@ use foldhash::HashMap;
 use kiroa_ledger::Genesis;
 use kiroa_reference::Reference;
 use kiroa_types::{
-    Block, Hash, Header, PartitionId, Partitioning, SessionId, StateVersion, SubtreeRoot,
+    Block, Hash, Header, PartitionId, Partitioning, Rules, Runtime, SessionId, StateVersion,
+    SubtreeRoot,
 };
 
 use crate::{
-    report::{CheckResult, violation},
+    report::{CheckResult, require, violation},
     runtime::ObservedLedger,
 };
 
@@ -144,8 +145,63 @@ impl Oracle {
         let result = state
             .execute_block(self.get_block(block_hash)?)
             .map_err(|error| violation!("P3", "block {block_hash} on {parent}: {error}"))?;
+        if self.get_rules() != Rules::default() && !self.has_rules_2(parent.height + 1) {
+            // This also records the inputs of the shards that lack the schedule.
+            let height = self.runtime.version_2_height.swap(0, Ordering::Relaxed);
+            let header = self.repeat_block(parent, block_hash);
+            (self.runtime.version_2_height).store(height, Ordering::Relaxed);
+            require!(
+                header? == Some(result.header),
+                "P1",
+                "the schedule changes the result of block {block_hash} on {parent}"
+            );
+        }
         self.insert_version(state, result.statuses, parent);
         Ok(())
+    }
+
+    /// Executes a block on `parent`, and returns its header without keeping the version.
+    fn repeat_block(&self, parent: StateVersion, block_hash: &Hash) -> CheckResult<Option<Header>> {
+        let mut state = self.get_version(parent)?.state.clone();
+        let result = state.execute_block(self.get_block(block_hash)?);
+        Ok(result.ok().map(|result| result.header))
+    }
+
+    /// Schedules rules 2 for `block_count` blocks after the highest known one, and returns their height.
+    pub(crate) fn schedule_rules(&mut self, block_count: u64) -> CheckResult<u64> {
+        let heights = self.versions.keys().map(|version| version.height);
+        let height = heights.fold(1, u64::max) + block_count + 1;
+        (self.runtime.version_2_height).store(height, Ordering::Relaxed);
+        // A shard with the schedule may execute any known block, and its inputs must be recorded.
+        for (_, expected) in self
+            .versions
+            .iter()
+            .filter(|(version, _)| version.height > 0)
+        {
+            self.repeat_block(expected.parent, &expected.state.header().block_hash)?;
+        }
+        Ok(height)
+    }
+
+    /// Returns the chain's schedule.
+    pub(crate) fn get_rules(&self) -> Rules {
+        self.runtime.get_rules()
+    }
+
+    pub(crate) fn has_rules_2(&self, height: u64) -> bool {
+        self.get_rules().get_version(height) == 2
+    }
+
+    /// Returns the runtime of a node that starts now.
+    pub(crate) fn create_node_runtime(&self, has_changed_rules: bool) -> Arc<ObservedLedger> {
+        let version_2_height = self.runtime.version_2_height.load(Ordering::Relaxed);
+        Arc::new(ObservedLedger {
+            log: self.runtime.log.clone(),
+            is_reference: false,
+            has_changed_rules: has_changed_rules.into(),
+            version_2_height: version_2_height.into(),
+            ..*self.runtime
+        })
     }
 
     /// Makes `header` the result of its version, if one build's rules give it on the parent's result.

@@ -29,6 +29,7 @@ pub(crate) enum ErasedEffect {
 pub(crate) trait Process: Send {
     fn set_peers(&mut self, peers: &[NodeId]);
     fn set_generations(&mut self, generations: Generations);
+    fn set_height_limit(&mut self, height: u64, cause: &str) -> bool;
     fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers);
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId);
     fn handle_frame(&mut self, now: Timestamp, peer: NodeId, frame: Frame);
@@ -53,6 +54,10 @@ impl<M: Machine> Process for Endpoint<M> {
 
     fn set_generations(&mut self, generations: Generations) {
         Endpoint::set_generations(self, generations);
+    }
+
+    fn set_height_limit(&mut self, height: u64, cause: &str) -> bool {
+        Endpoint::set_height_limit(self, Some((height, cause.into())))
     }
 
     fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers) {

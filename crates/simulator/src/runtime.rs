@@ -4,14 +4,14 @@ use std::{
     hash::BuildHasher,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
 use foldhash::{HashMap, quality::FixedState};
 use kiroa_ledger::{Ledger, Transaction};
 use kiroa_types::{
-    AccessMode, AccessSets, BlockContext, CompactRuntime, Hash, Key, Runtime, SlotState,
+    AccessMode, AccessSets, BlockContext, CompactRuntime, Hash, Key, Rules, Runtime, SlotState,
     TransactionState, append_varint, take_varint,
 };
 use parking_lot::Mutex;
@@ -78,11 +78,13 @@ pub(crate) struct ObservedLedger {
     pub(crate) has_compact_form: bool,
     /// Whether it rejects some valid signatures, under the same rules version.
     pub(crate) has_changed_rules: AtomicBool,
+    /// The first height of rules 2, or 0 without a schedule.
+    pub(crate) version_2_height: AtomicU64,
 }
 
-fn list_readable_slots(context: &BlockContext, transaction: &[u8]) -> Vec<usize> {
+fn list_readable_slots(ledger: Ledger, context: &BlockContext, transaction: &[u8]) -> Vec<usize> {
     let mut sets = AccessSets::default();
-    Ledger.declare_accesses(context, &[transaction], &mut sets);
+    ledger.declare_accesses(context, &[transaction], &mut sets);
     (0..sets.accesses.len())
         .filter(|&slot| sets.accesses[slot].mode != AccessMode::Credit)
         .collect()
@@ -95,6 +97,14 @@ fn digest_inputs(slots: &[usize], is_verified: bool, state: &mut SlotState<'_>) 
 }
 
 impl ObservedLedger {
+    fn get_ledger(&self) -> Ledger {
+        match self.version_2_height.load(Ordering::Relaxed) {
+            0 => Ledger,
+            height => Ledger::from_rules(&Rules::default().with_version(height, 2))
+                .expect("the height is above 1"),
+        }
+    }
+
     /// The changed rules reject one of eight transactions.
     fn is_accepted(&self, transaction: &[u8]) -> bool {
         !self.has_changed_rules.load(Ordering::Relaxed)
@@ -107,12 +117,14 @@ impl ObservedLedger {
     fn register_transaction(&self, context: &BlockContext, transaction: &[u8]) -> u64 {
         let id =
             FixedState::default().hash_one((context.height, context.fee_recipient, transaction));
+        // The slots of a transaction depend on the schedule.
+        let id = id ^ self.version_2_height.load(Ordering::Relaxed);
         self.log
             .lock()
             .expected
             .entry(id)
             .or_insert_with(|| ExpectedInputs {
-                readable_slots: list_readable_slots(context, transaction),
+                readable_slots: list_readable_slots(self.get_ledger(), context, transaction),
                 digests: Vec::new(),
             });
         id
@@ -155,13 +167,18 @@ impl Runtime for ObservedLedger {
         Ledger.name()
     }
 
+    fn get_rules(&self) -> Rules {
+        self.get_ledger().get_rules()
+    }
+
     fn declare_accesses(
         &self,
         context: &BlockContext,
         transactions: &[&[u8]],
         sets: &mut AccessSets,
     ) {
-        Ledger.declare_accesses(context, transactions, sets);
+        self.get_ledger()
+            .declare_accesses(context, transactions, sets);
     }
 
     fn declare_unordered_accesses(
@@ -169,11 +186,12 @@ impl Runtime for ObservedLedger {
         transactions: &[&[u8]],
         sets: &mut AccessSets,
     ) -> Option<Vec<Key>> {
-        Ledger.declare_unordered_accesses(transactions, sets)
+        self.get_ledger()
+            .declare_unordered_accesses(transactions, sets)
     }
 
     fn resolve_placeholder(&self, context: &BlockContext, placeholder: &Key) -> Key {
-        Ledger.resolve_placeholder(context, placeholder)
+        self.get_ledger().resolve_placeholder(context, placeholder)
     }
 
     fn verify_transactions(&self, transactions: &[&[u8]]) -> Vec<bool> {
@@ -187,7 +205,7 @@ impl Runtime for ObservedLedger {
                 .map(verify_mock_signatures)
                 .collect()
         } else {
-            Ledger.verify_transactions(transactions)
+            self.get_ledger().verify_transactions(transactions)
         }
     }
 
@@ -195,7 +213,7 @@ impl Runtime for ObservedLedger {
         if self.has_mock_signatures {
             self.verify_transactions(transactions)
         } else {
-            Ledger.verify_for_reference(transactions)
+            self.get_ledger().verify_for_reference(transactions)
         }
     }
 
@@ -209,7 +227,8 @@ impl Runtime for ObservedLedger {
         let is_verified = is_verified && self.is_accepted(transaction);
         let id = self.register_transaction(context, transaction);
         self.observe_inputs(context, id, is_verified, state.as_slots());
-        Ledger.execute_transaction(context, transaction, is_verified, state)
+        self.get_ledger()
+            .execute_transaction(context, transaction, is_verified, state)
     }
 
     fn get_compact_form(&self) -> Option<&dyn CompactRuntime> {
@@ -229,7 +248,8 @@ impl CompactRuntime for ObservedLedger {
         let is_verified = is_verified && self.is_accepted(transaction);
         record.push(is_verified.into());
         append_varint(record, self.register_transaction(context, transaction));
-        Ledger.append_record(context, transaction, is_verified, record);
+        self.get_ledger()
+            .append_record(context, transaction, is_verified, record);
     }
 
     fn execute_record(
@@ -244,6 +264,6 @@ impl CompactRuntime for ObservedLedger {
             self.observe_inputs(context, id, verdict != 0, state);
             self.log.lock().record_count += 1;
         }
-        Ledger.execute_record(context, record, state)
+        self.get_ledger().execute_record(context, record, state)
     }
 }

@@ -7,6 +7,7 @@ mod draw_faults;
 mod draw_lasting;
 mod draw_moves;
 mod draw_paging;
+mod draw_rules;
 mod draw_splits;
 mod options;
 

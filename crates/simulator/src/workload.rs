@@ -2,7 +2,7 @@
 
 use kiroa_ledger::{
     Address, Genesis, GenesisAsset, GenesisBalance, GenesisFile, Operation, Output, RecordId,
-    SyntheticAccounts, TransactionBody,
+    SyntheticAccounts, TransactionBody, encode_timestamp,
 };
 use kiroa_reference::Reference;
 use kiroa_types::{Block, BlockContext, Hash, Key, encode_batch};
@@ -64,14 +64,24 @@ impl Workload {
         Genesis::new(file).expect("every asset is declared once and has a supply")
     }
 
-    /// Returns the block after `parent`, or `None` after the last block of a fixed workload.
-    pub(crate) fn build_block(&self, parent: &Reference, random: &mut Random) -> Option<Block> {
+    /// Returns the block after `parent`, or `None` after the last block of a fixed workload. If
+    /// `is_version_2_scheduled`, some transactions need rules 2, whatever the block's height.
+    pub(crate) fn build_block(
+        &self,
+        parent: &Reference,
+        is_version_2_scheduled: bool,
+        random: &mut Random,
+    ) -> Option<Block> {
         match self {
             Self::Fixed { blocks, .. } => {
                 blocks.get(parent.header().version.height as usize).cloned()
             }
             Self::Generated(profile) => {
-                Some(BlockBuilder::new(profile, parent, random).build_block())
+                let builder = BlockBuilder {
+                    is_version_2_scheduled,
+                    ..BlockBuilder::new(profile, parent, random)
+                };
+                Some(builder.build_block())
             }
         }
     }
@@ -101,6 +111,7 @@ struct BlockBuilder<'a> {
     /// For each account, the number of its transactions that are expected to increment its nonce.
     sent_counts: Vec<u64>,
     previous_recipient: usize,
+    is_version_2_scheduled: bool,
 }
 
 impl<'a> BlockBuilder<'a> {
@@ -111,6 +122,7 @@ impl<'a> BlockBuilder<'a> {
             random,
             sent_counts: vec![0; profile.account_count],
             previous_recipient: 0,
+            is_version_2_scheduled: false,
         }
     }
 
@@ -142,6 +154,10 @@ impl<'a> BlockBuilder<'a> {
     }
 
     fn build_transaction(&mut self) -> Vec<u8> {
+        let needs_version_2 = self.is_version_2_scheduled && self.random.draw_bool(0.2);
+        if needs_version_2 && self.random.draw_bool(0.1) {
+            return encode_timestamp(self.random.draw_u64()).into();
+        }
         let asset = u32::from(self.random.draw_bool(0.15));
         let is_issuer_operation = self.random.draw_bool(0.12);
         let sender_index = if is_issuer_operation && self.random.draw_bool(0.9) {
@@ -158,7 +174,7 @@ impl<'a> BlockBuilder<'a> {
             .random
             .draw_bool(0.15)
             .then(|| derive_address(self.draw_account()));
-        let body = TransactionBody {
+        let mut body = TransactionBody {
             chain_id: CHAIN_ID,
             lane: 0,
             asset,
@@ -171,6 +187,16 @@ impl<'a> BlockBuilder<'a> {
             memo: &self.random.draw_u64().to_le_bytes(),
             operation: self.draw_operation(is_issuer_operation, &outputs),
         };
+        if needs_version_2 {
+            // Lane 0 keeps its nonces, whether or not this transaction is malformed.
+            body.lane = self.random.draw_between(1, 8) as u16;
+            body.nonce = read_counter(self.parent, RecordId::LaneNonce(body.lane, &sender));
+            body.operation = match self.random.draw_index(4) {
+                0 => Operation::Hold(&outputs[0], u64::MAX),
+                1 => Operation::SetMinFee(self.profile.min_fee),
+                _ => body.operation,
+            };
+        }
         let mut bytes = Vec::new();
         body.append_to(&mut bytes);
         let signature = compute_mock_signature(&bytes);
@@ -178,7 +204,7 @@ impl<'a> BlockBuilder<'a> {
         match self.random.draw_index(40) {
             0 => bytes.truncate(self.random.draw_index(bytes.len())),
             1 => *bytes.last_mut().expect("a signature was appended") ^= 1,
-            _ => self.sent_counts[sender_index] += 1,
+            _ => self.sent_counts[sender_index] += u64::from(!needs_version_2),
         }
         bytes
     }

@@ -8,6 +8,7 @@ mod moves;
 mod phases;
 mod processors;
 mod recovery;
+mod rules;
 mod segments;
 mod targets;
 mod trace;
@@ -119,6 +120,8 @@ struct Node {
     stopped_until: Timestamp,
     /// Whether a removed replica has exited. Only a crash of its host starts it again.
     has_exited: bool,
+    /// Whether the process started before rules 2 were scheduled.
+    has_outdated_rules: bool,
     /// Whether the host kept running when the last process ended, so that it refuses connections.
     is_host_running: bool,
     /// When a coordinator next probes the ports of other nodes.
@@ -197,7 +200,7 @@ fn advance_to_snapshot(oracle: &mut Oracle, scenario: &Scenario) -> CheckResult 
     let mut random = Random::new(scenario.seed, 3);
     for _ in 0..scenario.base_height {
         let state = &oracle.get_version(oracle.base().version)?.state;
-        if let Some(block) = scenario.workload.build_block(state, &mut random) {
+        if let Some(block) = scenario.workload.build_block(state, false, &mut random) {
             oracle.advance_base(block)?;
         }
     }
@@ -209,21 +212,16 @@ impl<'a> World<'a> {
         let input_log = Arc::<Mutex<InputLog>>::default();
         input_log.lock().are_rules_mixed = scenario.are_rules_mixed;
         let has_mock_signatures = matches!(scenario.workload, Workload::Generated(_));
-        let create_runtime = |is_reference, has_changed_rules: bool| {
-            Arc::new(ObservedLedger {
-                log: input_log.clone(),
-                is_reference,
-                has_mock_signatures,
-                has_compact_form: scenario.has_compact_form,
-                has_changed_rules: has_changed_rules.into(),
-            })
-        };
+        let runtime = Arc::new(ObservedLedger {
+            log: input_log.clone(),
+            is_reference: true,
+            has_mock_signatures,
+            has_compact_form: scenario.has_compact_form,
+            has_changed_rules: false.into(),
+            version_2_height: 0.into(),
+        });
         let genesis = Arc::new(scenario.workload.build_genesis());
-        let mut oracle = Oracle::new(
-            create_runtime(true, false),
-            &genesis,
-            targets::list_layouts(scenario),
-        );
+        let mut oracle = Oracle::new(runtime, &genesis, targets::list_layouts(scenario));
         advance_to_snapshot(&mut oracle, scenario).expect("the reference executes the workload");
         let names = targets::list_names(scenario);
         let mut nodes = Vec::from_iter(names.iter().copied().map(Node::new));
@@ -232,7 +230,8 @@ impl<'a> World<'a> {
         Self {
             scenario,
             genesis,
-            shard_runtimes: [false, true].map(|is_changed| create_runtime(false, is_changed) as _),
+            shard_runtimes: [false, true]
+                .map(|is_changed| oracle.create_node_runtime(is_changed) as _),
             input_log,
             now: Timestamp::ZERO,
             random: Random::new(scenario.seed, 1),

@@ -254,7 +254,9 @@ impl Checker {
             ApiError::PartitionUnavailable { .. } => ("error.partition_unavailable", true),
             ApiError::Busy { .. } => ("error.busy", true),
             ApiError::Stalled { .. } => ("error.stalled", true),
-            ApiError::RulesUnavailable { .. } => ("error.rules_unavailable", false),
+            &ApiError::RulesUnavailable { height, .. } => {
+                ("error.rules_unavailable", self.oracle.has_rules_2(height))
+            }
             ApiError::Timeout => match request {
                 Request::Submit {
                     stream: Some(stream),

@@ -24,6 +24,7 @@ impl Scenario {
         draw_splits(&mut scenario, &mut Random::new(seed, 102));
         scenario.draw_paging(&mut Random::new(seed, 101));
         scenario.draw_long_jobs(&mut Random::new(seed, 111));
+        scenario.draw_rules_change(&mut Random::new(seed, 131));
         scenario
     }
 
@@ -39,7 +40,7 @@ impl Scenario {
         }
     }
 
-    /// As [`Self::from_seed`], without splits, long jobs, a memory limit and the faults of paged stores.
+    /// As [`Self::from_seed`], without splits, long jobs, rules 2, a memory limit and the faults of paged stores.
     pub fn draw_resident(seed: u64) -> Self {
         let random = &mut Random::new(seed, 0);
         let mut scenario = Self::draw_general(seed, random);

@@ -59,6 +59,7 @@ impl World<'_> {
             FaultKind::SetReplicaCount(count) => self.set_replica_count(count, &unselected, end),
             FaultKind::AddSpares => self.add_spares(&unselected, end),
             FaultKind::Split => self.split_partitions(&unselected, end),
+            FaultKind::ScheduleRules { block_count } => self.schedule_rules(block_count)?,
             FaultKind::Recover => self.start_recovery(fault.nodes.clone(), end),
             _ => return self.start_node_faults(fault, triggering),
         }
@@ -122,6 +123,7 @@ impl World<'_> {
             | FaultKind::SetReplicaCount(_)
             | FaultKind::AddSpares
             | FaultKind::Split
+            | FaultKind::ScheduleRules { .. }
             | FaultKind::Recover => return Ok(()),
             _ if self.get_disk(index).is_some() && !self.is_present(index) => return Ok(()),
             FaultKind::Pause => {

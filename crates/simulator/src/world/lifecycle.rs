@@ -32,6 +32,7 @@ impl Node {
             revision: Default::default(),
             stopped_until: Timestamp::ZERO,
             has_exited: false,
+            has_outdated_rules: false,
             is_host_running: true,
             next_port_probe_at: Timestamp::ZERO,
             clock_offset: Duration::ZERO,
@@ -223,7 +224,7 @@ impl World<'_> {
         let node = &mut self.nodes[index];
         (node.process, node.timer_at, node.pending_job_count) = (None, None, 0);
         node.boot_count += 1;
-        node.has_exited = false;
+        (node.has_exited, node.has_outdated_rules) = (false, false);
         node.is_host_running = outcome == DiskOutcome::Intact;
         node.processor.discard_jobs();
         node.disk_error
@@ -372,6 +373,9 @@ impl World<'_> {
     /// another node or history, and restarts the node.
     pub(super) fn handle_stop(&mut self, index: usize, error: &str) -> CheckResult {
         self.trace_node(index, format_args!("stops: {error}"));
+        if self.restart_outdated_node(index, error) {
+            return Ok(());
+        }
         let node = &self.nodes[index];
         // A failed read stops no running replica, but a clean stop reports the repair that it leaves.
         let has_unfinished_repair =

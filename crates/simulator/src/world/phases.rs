@@ -274,7 +274,10 @@ impl World<'_> {
             .iter()
             .copied()
             .map(NodeId::Shard);
-        let mut builds: Vec<_> = shards.map(|shard| self.get_shard_build(shard)).collect();
+        let is_outdated =
+            |shard| (self.nodes.iter()).any(|it| it.id == shard && it.has_outdated_rules);
+        let mut builds =
+            Vec::from_iter(shards.map(|it| (self.get_shard_build(it), is_outdated(it))));
         builds.sort_unstable();
         builds
             .chunk_by(PartialEq::eq)

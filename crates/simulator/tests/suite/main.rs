@@ -20,6 +20,7 @@ mod regressions;
 mod replica_changes;
 mod replication;
 mod restarts;
+mod rules_change;
 mod schedules;
 mod seeds;
 mod slow_paths;

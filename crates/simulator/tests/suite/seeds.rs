@@ -48,6 +48,7 @@ const REQUIRED_COUNTERS: &str = "
     disk.corrupt_segment disk.failed_segment_reads node.bucket_reads node.merged_bytes
     node.repaired_segments
     split.completed check.seal check.election_under_seal check.retirement fault.during_handover
+    rules.scheduled rules.block_of_version_2 stop.outdated_rules
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.
