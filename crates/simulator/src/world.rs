@@ -74,7 +74,8 @@ enum NodeInput {
     /// Valid only if it matches the node's `timer_at`.
     Timer(Timestamp),
     Job(JobClass, ErasedJob),
-    Completion(Payload),
+    /// With whether reads of the node failed when its job ran.
+    Completion(Payload, bool),
 }
 
 enum Event {
@@ -184,6 +185,8 @@ pub(crate) struct World<'a> {
     corrupted_messages: Vec<Message>,
     /// Whether the current input is one of `corrupted_messages`.
     is_input_corrupted: bool,
+    /// Whether the current input completes a job that ran while reads of its node failed.
+    has_input_read_failure: bool,
     /// [`Phase::long_job_probability`](crate::Phase::long_job_probability), and when it ends.
     long_jobs: (f64, Timestamp),
     /// The faults that wait for their trigger.
@@ -256,6 +259,7 @@ impl<'a> World<'a> {
             has_corrupted_frame: false,
             corrupted_messages: Vec::new(),
             is_input_corrupted: false,
+            has_input_read_failure: false,
             long_jobs: Default::default(),
             armed_faults: Vec::new(),
             instant_event_count: 0,
@@ -497,7 +501,8 @@ impl<'a> World<'a> {
             }
             NodeInput::Timer(_) => return Ok(()),
             NodeInput::Job(class, job) => return self.start_job(index, class, job),
-            NodeInput::Completion(completion) => {
+            NodeInput::Completion(completion, has_read_failure) => {
+                self.has_input_read_failure = has_read_failure;
                 node.pending_job_count -= 1;
                 process.handle_completion(local_time, completion);
             }
@@ -506,7 +511,7 @@ impl<'a> World<'a> {
             self.trace_node(index, format_args!("logs {}", line.trim_start()));
         }
         let result = self.perform_effects(index);
-        self.is_input_corrupted = false;
+        (self.is_input_corrupted, self.has_input_read_failure) = (false, false);
         result
     }
 

@@ -4,6 +4,7 @@
 //! serves only if its durable log holds the target, so all that it sends is on the target's lineage.
 
 mod message;
+mod omitted_blocks;
 mod peers;
 mod read_ahead;
 mod serve;
@@ -17,6 +18,7 @@ use kiroa_storage::{
 };
 use kiroa_types::{HistoryId, NodeId, PartitionId, StateVersion};
 use message::{CatchUpMessage, MAX_HELD_VERSIONS, RecordRange, Refusal, Reply, Request};
+use omitted_blocks::OmittedBlocks;
 use peers::Peers;
 use serve::DurableChain;
 use transfer::{Transfer, TransferJob, TransferStep};
@@ -58,6 +60,7 @@ pub(crate) enum CatchUpEvent {
         message: Box<Message>,
     },
     Transferred(Result<TransferStep, StorageError>),
+    OmittedBlocksStored(Result<(), StorageError>),
 }
 
 pub(crate) enum CatchUpAction {
@@ -84,6 +87,7 @@ pub(crate) struct CatchUp {
     epoch: u64,
     peers: Peers,
     transfer: Transfer,
+    omitted_blocks: OmittedBlocks,
     /// The id of every request for a repair. Those of `peers` begin above it.
     repair_id: u64,
     /// The other replicas.
@@ -120,6 +124,7 @@ impl CatchUp {
             repair_indexes: [0; 3],
             peers: Peers::new(Vec::new(), incarnation, options.peer_timeout),
             transfer: Transfer::default(),
+            omitted_blocks: OmittedBlocks::default(),
             lateness: Duration::ZERO,
             serving_count: 0,
             served_pieces: Vec::new(),
@@ -201,6 +206,9 @@ impl CatchUp {
     /// Begins again for a replica that has loaded a state.
     pub(crate) fn start_loaded(&mut self, has_replacement: bool) {
         self.peers.reset_progress();
+        for heights in self.transfer.omitted_heights() {
+            self.omitted_blocks.add_gap(heights, &self.repair_peers);
+        }
         self.transfer = Transfer::for_loaded_state(has_replacement);
     }
 
@@ -318,7 +326,7 @@ impl CatchUp {
                     self.counters.byte_count += bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
                 } else if id == self.repair_id {
-                    accept_repair(slot, reply);
+                    self.accept_repair(peer, slot, reply);
                 }
             }
             Ok(CatchUpMessage::StateQuery { id }) => {
@@ -429,6 +437,24 @@ impl CatchUp {
         self.actions.push(CatchUpAction::Run(Box::new(serve)));
     }
 
+    fn accept_repair(&mut self, peer: NodeId, slot: &mut StateSlot, reply: Result<Reply, Refusal>) {
+        if let Some(repair) = slot.get_repair_mut() {
+            match reply {
+                Ok(Reply::Piece(piece)) => repair.accept_piece(piece),
+                Err(Refusal::Empty | Refusal::TargetMissing) => repair.record_refusal(),
+                _ => {}
+            }
+        } else if let (Some(state), Ok(Reply::Piece(piece))) = (slot.get_loaded_mut(), reply) {
+            if let Some(blocks) = self.omitted_blocks.accept_piece(peer, &piece) {
+                let storage = state.storage().clone();
+                let store =
+                    move || CatchUpEvent::OmittedBlocksStored(storage.add_old_blocks(&blocks));
+                self.actions.push(CatchUpAction::Run(Box::new(store)));
+            }
+            state.accept_repair(piece);
+        }
+    }
+
     fn accept_reply(
         &mut self,
         now: Timestamp,
@@ -497,6 +523,14 @@ impl CatchUp {
                 }
                 self.actions.push(CatchUpAction::Send(peer, message));
                 return Ok(TransferProgress::None);
+            }
+            CatchUpEvent::OmittedBlocksStored(result) => {
+                self.omitted_blocks.finish_job();
+                return match result {
+                    // The state was replaced under the job, or another write reports its own failure.
+                    Ok(()) | Err(StorageError::Closed { .. }) => Ok(TransferProgress::None),
+                    Err(error) => Err(error.into()),
+                };
             }
             CatchUpEvent::Transferred(step) => step?,
         };
@@ -582,6 +616,15 @@ impl CatchUp {
             return;
         };
         *index = (*index + 1) % peers.len();
+        self.send_repair_request(peer, request, target);
+    }
+
+    fn send_repair_request(
+        &mut self,
+        peer: NodeId,
+        request: TransferRequest,
+        target: StateVersion,
+    ) {
         let (id, body) = (self.repair_id, Request::Piece(request));
         let message = CatchUpMessage::Request {
             id,
@@ -623,6 +666,9 @@ impl CatchUp {
         // The old state's log keeps the promise until the replacement is installed.
         let job = self.transfer.poll_write(0);
         self.run_transfer_job(job);
+        for (peer, request) in (self.omitted_blocks).poll_requests(deadlines, &self.repair_peers) {
+            self.send_repair_request(peer, request, state.chain().get_watermark());
+        }
         let leader = epochs.leader()?;
         let header_height = state.chain().get_header_height();
         let needs_replacement = state.needs_replacement()
@@ -708,18 +754,6 @@ impl CatchUp {
         self.counters.collect_metrics(metrics);
         let help = "Requests to other replicas that were refused, invalid or unanswered.";
         metrics.add_counter("catch_up_failures", help, self.peers.total_failure_count());
-    }
-}
-
-fn accept_repair(slot: &mut StateSlot, reply: Result<Reply, Refusal>) {
-    if let Some(repair) = slot.get_repair_mut() {
-        match reply {
-            Ok(Reply::Piece(piece)) => repair.accept_piece(piece),
-            Err(Refusal::Empty | Refusal::TargetMissing) => repair.record_refusal(),
-            _ => {}
-        }
-    } else if let (Some(state), Ok(Reply::Piece(piece))) = (slot.get_loaded_mut(), reply) {
-        state.accept_repair(piece);
     }
 }
 

@@ -372,7 +372,12 @@ impl World<'_> {
             job()
         };
         let time = self.now + self.charge_job(index, class) + self.draw_job_delay();
-        self.schedule_local_input(time, index, NodeInput::Completion(completion));
+        let has_read_failure = !self.nodes[index].unreadable_bytes.is_empty();
+        self.schedule_local_input(
+            time,
+            index,
+            NodeInput::Completion(completion, has_read_failure),
+        );
         self.input_log.lock().violation.take().map_or(Ok(()), Err)
     }
 

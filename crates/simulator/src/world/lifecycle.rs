@@ -377,9 +377,9 @@ impl World<'_> {
             return Ok(());
         }
         let node = &self.nodes[index];
-        // A failed read stops no running replica, but a clean stop reports the repair that it leaves.
+        // A failed read stops no running replica, but a clean stop reports the repair that its job left.
         let has_unfinished_repair =
-            !node.unreadable_bytes.is_empty() && error.contains("repair needs a peer's copy");
+            self.has_input_read_failure && error.contains("repair needs a peer's copy");
         let (id, has_disk_error) = (node.id, node.disk_error.is_some() || has_unfinished_repair);
         let is_removal = error == ReplicaError::Removed.to_string();
         // Nodes are assumed not to lie, so one that is told of its removal, or of a commit under other

@@ -8,6 +8,7 @@ use super::{Event, World};
 const UNREADABLE_BYTE_COUNT: usize = 12;
 
 /// A byte whose reads fail until `end`.
+#[cfg_attr(test, derive(Default))]
 pub(super) struct UnreadableByte {
     file_name: String,
     offset: usize,

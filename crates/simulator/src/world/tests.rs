@@ -118,3 +118,20 @@ fn p5_corrupted_message_excuses_only_the_exit_that_it_causes() {
         "P5"
     );
 }
+
+#[test]
+fn p5_read_failure_excuses_only_the_exit_for_a_job_that_it_affected() {
+    let judge_exit = |is_job_affected, is_failing_at_exit| {
+        let scenario = create_scenario();
+        let mut world = World::new(&scenario, None);
+        let index = world.find_node(REPLICAS[0])?;
+        world.has_input_read_failure = is_job_affected;
+        if is_failing_at_exit {
+            let byte = segments::UnreadableByte::default();
+            world.nodes[index].unreadable_bytes.push(byte);
+        }
+        world.handle_stop(index, "its repair needs a peer's copy of a segment")
+    };
+    assert_eq!(judge_exit(true, false), Ok(()));
+    assert_eq!(judge_exit(false, true).unwrap_err().rule, "P5");
+}

@@ -253,7 +253,7 @@ impl World<'_> {
             NodeInput::Preload(..)
             | NodeInput::Recovery(..)
             | NodeInput::Timer(_)
-            | NodeInput::Completion(_) => return,
+            | NodeInput::Completion(..) => return,
         };
         self.trace_node(index, format_args!("{line}"));
     }

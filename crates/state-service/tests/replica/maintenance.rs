@@ -230,6 +230,58 @@ fn replaced_replica_copies_the_longest_history_of_its_peers() {
     }
 }
 
+/// Returns a cluster whose replica 2 has copied a state while the only holder of some blocks was silent.
+fn create_cluster_with_omitted_blocks() -> Cluster {
+    let mut cluster = create_retaining_cluster();
+    cluster.nodes[1].is_isolated = true;
+    (cluster.nodes[0].disk.remove_file("log-0000000000001000")).unwrap();
+    cluster.nodes[2].disk.wipe_contents();
+    cluster.restart_node(2);
+    cluster.run_heartbeats(30_000);
+    cluster.assert_current(2);
+    assert!(!list_lost_heights(&mut cluster, 2).is_empty());
+    assert_eq!(cluster.get_metric(2, "damaged_files"), 0);
+    cluster
+}
+
+#[test]
+fn replaced_replica_fetches_the_blocks_of_a_silent_peer_once_it_answers() {
+    let mut cluster = create_cluster_with_omitted_blocks();
+    cluster.nodes[1].is_isolated = false;
+    cluster.run_heartbeats(5000);
+    assert_eq!(list_lost_heights(&mut cluster, 2), [0; 0]);
+    cluster.restart_node(2);
+    cluster.run_heartbeats(3000);
+    assert_eq!(list_lost_heights(&mut cluster, 2), [0; 0]);
+    assert_eq!(cluster.get_metric(2, "found_damage"), 0);
+
+    cluster.options.storage.retained_block_count = 4;
+    cluster.restart_node(2);
+    cluster.run_heartbeats(300);
+    cluster.commit_blocks(30);
+    cluster.run_heartbeats(3000);
+    cluster.assert_current(2);
+    let names = cluster.nodes[2].disk.list_files().unwrap();
+    assert!(
+        !names.iter().any(|it| it.starts_with("block-")),
+        "{names:?}"
+    );
+}
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "known issue: the restart has forgotten the omitted blocks")]
+fn replaced_replica_fetches_the_blocks_of_a_silent_peer_after_a_restart() {
+    let mut cluster = create_cluster_with_omitted_blocks();
+    cluster.restart_node(2);
+    cluster.nodes[1].is_isolated = false;
+    cluster.run_heartbeats(5000);
+    assert!(
+        list_lost_heights(&mut cluster, 2).is_empty(),
+        "known issue: the restart has forgotten the omitted blocks"
+    );
+}
+
 fn get_retained_height(cluster: &mut Cluster, index: usize) -> u64 {
     let request = TransferRequest::Blocks {
         first_height: 1,

@@ -3,7 +3,8 @@
 //! Recovery needs a log without a gap, so a repair moves its start past the damage. The files
 //! before it stay, with a list of their committed blocks, until the retention policy ends them.
 //! No start depends on those files. A block that cannot be read is not retained until a peer has
-//! supplied it, and is then in a file of its own.
+//! supplied it, and is then in a file of its own. So is a block that a transfer has omitted, whose
+//! location is an empty range.
 
 use std::ops::Range;
 
@@ -40,13 +41,22 @@ fn read_intact_block(directory: &Directory, block: &BlockLocation) -> Result<Opt
         let file = directory.open_file(&format_restored_name(block.version.height))?;
         unseal_value(RESTORED_MAGIC, RESTORED_VERSION, &file.read_all()?, &file)
     };
-    let result = match read_block(directory, block) {
-        Err(error) if error.is_unreadable() => read_restored(),
-        result => result,
+    let result = match (!block.range.is_empty()).then(|| read_block(directory, block)) {
+        Some(Err(error)) if error.is_unreadable() => read_restored(),
+        Some(result) => result,
+        None => read_restored(),
     };
     match result {
         Err(error) if error.is_unreadable() => Ok(None),
         result => Ok(Some(result?).filter(|record| record.version == block.version)),
+    }
+}
+
+/// Returns about the stored size of `record`, which is listed as `block`.
+fn count_bytes(block: &BlockLocation, record: &BlockRecord) -> usize {
+    match block.range.len() {
+        0 => size_of::<BlockRecord>() + record.write_set.len() + record.receipts.len(),
+        length => length,
     }
 }
 
@@ -100,10 +110,28 @@ impl Salvage {
     }
 
     pub(crate) fn contains_segment(&self, segment: u64) -> bool {
-        (self
-            .blocks
-            .binary_search_by_key(&segment, |block| block.segment))
-        .is_ok()
+        let start = (self.blocks).partition_point(|block| block.segment < segment);
+        let mut blocks = (self.blocks[start..].iter()).take_while(|it| it.segment == segment);
+        blocks.any(|block| !block.range.is_empty())
+    }
+
+    /// Lists the block of `record`, which is only in its own file. It expires with its predecessor in
+    /// the list, or else with the first log segment.
+    pub(crate) fn insert_restored(&mut self, record: &BlockRecord) {
+        let index = self.blocks.len() - self.list_blocks_from(record.version.height).len();
+        let (segment, frame) =
+            (self.blocks[..index].last()).map_or((0, 0), |it| (it.segment, it.frame));
+        let location = BlockLocation {
+            version: record.version,
+            base_version: record.base_version,
+            added_builds: Vec::new(),
+            format_version: 0,
+            segment,
+            frame,
+            range: 0..0,
+            bucket_hashes: None,
+        };
+        self.blocks.insert(index, location);
     }
 
     /// Returns the list with the blocks of `index` before position `log_start`. They replace any
@@ -161,8 +189,8 @@ impl Salvage {
             let Some(record) = read_intact_block(directory, block)? else {
                 return Ok((records, Some(height)));
             };
+            byte_count += count_bytes(block, &record);
             records.push(record);
-            byte_count += block.range.len();
         }
         Ok((records, None))
     }
@@ -186,8 +214,10 @@ impl Salvage {
             }
             let height = block.version.height;
             directory.evict_file(&format_restored_name(height))?;
-            results.push((height, read_intact_block(directory, block)?.is_some()));
-            byte_count += block.range.len().next_multiple_of(FRAME_ALIGNMENT);
+            let record = read_intact_block(directory, block)?;
+            results.push((height, record.is_some()));
+            let length = record.map_or(block.range.len(), |record| count_bytes(block, &record));
+            byte_count += length.max(1).next_multiple_of(FRAME_ALIGNMENT);
         }
         Ok(results)
     }

@@ -114,6 +114,40 @@ impl Storage {
         Some(first_height..=consecutive.last()?.1)
     }
 
+    /// Returns whether a peer's `record` and `header` are those of a block that this replica has committed.
+    fn is_own_block(&self, record: &BlockRecord, header: &CommittedHeader) -> bool {
+        let own = self.read_header(record.version.height);
+        record.version == header.header.version
+            && record.version == record.base_version.derive_child(&record.block_hash)
+            && own.is_ok_and(|own| own.is_some_and(|own| own.is_compatible(header)))
+    }
+
+    /// Retains those of a peer's `blocks` that precede the log, are not retained yet, and whose headers
+    /// equal this replica's. They expire like salvaged ones.
+    pub fn add_old_blocks(&self, blocks: &[(BlockRecord, CommittedHeader)]) -> Result<()> {
+        let _checkpoints = self.checkpoints.lock();
+        let (directory, previous) = (&self.context.directory, self.get_salvage());
+        self.guard_write(|| {
+            let mut salvage = Salvage::clone(&previous);
+            for (record, header) in blocks {
+                let height = record.version.height;
+                if height < self.get_block_heights().start
+                    && !salvage.contains_height(height)
+                    && self.is_own_block(record, header)
+                {
+                    Salvage::write_block(directory, record)?;
+                    salvage.insert_restored(record);
+                }
+            }
+            if salvage != *previous {
+                directory.sync_entries()?;
+                salvage.write_to(directory)?;
+                *self.salvage.lock() = salvage.into();
+            }
+            Ok(())
+        })
+    }
+
     /// Stores those of a peer's `blocks` that this replica has lost and whose headers equal its own,
     /// and returns their number.
     pub fn restore_blocks(&self, blocks: &[(BlockRecord, CommittedHeader)]) -> Result<usize> {
@@ -122,12 +156,8 @@ impl Storage {
         let (directory, mut restored_count) = (&self.context.directory, 0);
         for (record, header) in blocks {
             let height = record.version.height;
-            let is_needed = self.lost_heights.lock().contains(&height)
-                && record.version == header.header.version
-                && record.version == record.base_version.derive_child(&record.block_hash)
-                && self
-                    .read_header(height)
-                    .is_ok_and(|own| own.is_some_and(|own| own.is_compatible(header)));
+            let is_lost = self.lost_heights.lock().contains(&height);
+            let is_needed = is_lost && self.is_own_block(record, header);
             if is_needed {
                 self.guard_write(|| Salvage::write_block(directory, record))?;
                 self.lost_heights.lock().remove(&height);
