@@ -13,8 +13,10 @@ Files of another state have valid checksums. So a wrong `identity`, manifest, `e
 current log segment, which every segment needs.
 
 **Wrong guess.** That the check could have the pace of a checkpoint. It holds the log, and at one step every 100 ms it took longer than the rewrite of a small state.
+The first version also checked the salvaged blocks, which no start reads. A sole replica then named a lost block at once, so the end of the repair was never visible in
+`kiroa_damaged_files`; `sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired` found that.
 
-**Tests.** `repair_of_a_segment_file_replaces_no_other`, `repair_of_a_block_that_no_segment_needs_replaces_no_segment`. The check finds a lost block at once, and not in the next pass,
-so two tests of the log's repair expect or restore it. Two others request or finish the full repair that they relied on.
+**Tests.** `repair_of_a_segment_file_replaces_no_other`, `repair_of_a_block_that_no_segment_needs_replaces_no_segment`.
+Two older tests now request or finish the repair that they relied on.
 
 **Cost.** A repair still reads every file once, or twice if it finds more, on one thread. A clean stop waits for that. Its duration on a large state was not measured.

@@ -109,12 +109,12 @@ impl Storage {
             DamageSite::Replaced => {}
         }
         damage.found_count += 1;
-        let initial_found_count = damage.found_count;
-        damage.file_check.get_or_insert(FileCheck {
-            description,
+        let check = damage.file_check.get_or_insert(FileCheck {
+            description: String::new(),
             cursor: Some(ScrubCursor::default()),
-            initial_found_count,
+            initial_found_count: damage.found_count,
         });
+        check.description = description;
     }
 
     /// Records a [`StoreError::Unreadable`](kiroa_trie::StoreError::Unreadable), and requests the

@@ -44,6 +44,7 @@ impl Repair {
 
 /// The passes over all files that follow any damage, until one finds no more.
 pub(super) struct FileCheck {
+    /// That of the latest damage.
     pub(super) description: String,
     /// `None` after a pass.
     pub(super) cursor: Option<ScrubCursor>,
@@ -117,7 +118,7 @@ impl Storage {
             let progress = self.merge_ranges(checkpoints, store, range.as_slice(), false);
             return progress.map(Some);
         };
-        let cursor = self.check_files(checkpoints, cursor)?;
+        let cursor = self.check_files(checkpoints, cursor, false)?;
         let check = &mut self.damage.lock().file_check;
         check.as_mut().expect("only a step ends a check").cursor = cursor;
         let step_bytes = self.context.options.step_bytes.max(1) as u64;

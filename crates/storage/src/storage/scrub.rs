@@ -55,20 +55,22 @@ impl Storage {
         // The lock keeps the segment files from being removed, and the log segments from being reused.
         let checkpoints = &*self.checkpoints.lock();
         self.check_open()?;
-        self.check_files(checkpoints, cursor)
+        self.check_files(checkpoints, cursor, true)
     }
 
-    /// As [`Self::step_scrub`], for the holder of the lock.
+    /// As [`Self::step_scrub`], for the holder of the lock. No start reads the salvaged blocks, so a
+    /// repair leaves them out.
     pub(super) fn check_files(
         &self,
         checkpoints: &Checkpoints,
         cursor: ScrubCursor,
+        should_check_salvage: bool,
     ) -> Result<Option<ScrubCursor>> {
         let manifest = &checkpoints.manifest;
         let stage = match cursor.0 {
             Stage::RequiredFiles => {
                 self.check_required_files(checkpoints)?;
-                Some(self.scrub_salvage(0)?)
+                Some(self.scrub_salvage(if should_check_salvage { 0 } else { u64::MAX })?)
             }
             Stage::Salvage { height } => Some(self.scrub_salvage(height)?),
             Stage::Headers { height } => Some(self.scrub_headers(manifest, height)?),

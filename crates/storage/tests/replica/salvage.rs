@@ -65,8 +65,7 @@ fn list_lost_heights(replica: &Replica) -> Vec<u64> {
 fn repair_of_the_log_loses_only_the_damaged_block_until_the_others_expire() {
     let (disk, replica) = create_damaged_replica();
     repair_log(&replica).unwrap();
-    let expected = "memory is damaged: the retained block of height 20 is unreadable";
-    assert_eq!(replica.0.storage.list_damage(), [expected]);
+    assert_eq!(replica.0.storage.list_damage(), [""; 0]);
     assert_eq!(list_lost_heights(&replica), [20]);
     let records = replica.0.storage.read_blocks(1..40, usize::MAX).unwrap();
     assert!(records == CHAIN.blocks[1..20]);

@@ -24,15 +24,6 @@ pub(crate) fn scrub_and_repair(replica: &Replica) -> Result<()> {
     while storage.is_checkpoint_due() {
         storage.step_checkpoint(store)?;
     }
-    while let Some(heights) = storage.find_lost_heights(0) {
-        let copy_block = |height| {
-            (
-                CHAIN.blocks[height as usize].clone(),
-                CHAIN.headers[height as usize],
-            )
-        };
-        assert!(storage.restore_blocks(&Vec::from_iter(heights.map(copy_block)))? > 0);
-    }
     Ok(())
 }
 
