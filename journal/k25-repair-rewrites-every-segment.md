@@ -13,8 +13,10 @@ Files of another state have valid checksums. So a wrong `identity`, manifest, `e
 current log segment, which every segment needs.
 
 **Wrong guess.** That the check could have the pace of a checkpoint. It holds the log, and at one step every 100 ms it took longer than the rewrite of a small state.
-The first version also checked the salvaged blocks, which no start reads. A sole replica then named a lost block at once, so the end of the repair was never visible in
-`kiroa_damaged_files`; `sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired` found that.
+
+**A race in a test.** `sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired` waited for `kiroa_damaged_files` to be 0. With retained blocks in the deleted
+files, that held only between the repair and the next pass, which names them as lost. The check after a repair shortened that time, and the test failed once in 22 runs even after the check left out
+the salvaged blocks. It now sets `storage.retained_block_count=0`. A start still needs every deleted file until the repair ends.
 
 **Tests.** `repair_of_a_segment_file_replaces_no_other`, `repair_of_a_block_that_no_segment_needs_replaces_no_segment`.
 Two older tests now request or finish the repair that they relied on.

@@ -153,8 +153,9 @@ fn refused_export_names_the_lowest_height_above_a_lost_block() {
 #[test]
 fn sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired() {
     // A pass is slower than a checkpoint, so a repair ends before the pass has seen every segment.
+    // No block is retained: the next pass would name a lost one, and the gauge would be 0 only until then.
     let tuning = "--set storage.log_segment_bytes=16384 --set replica.scrub_pass_interval=50ms \
-        --set replica.scrub_step_interval=100ms";
+        --set replica.scrub_step_interval=100ms --set storage.retained_block_count=0";
     let mut fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {tuning}"));
     let node = name_replica(0, 0);
     (1..=8).for_each(|height| fixture.submit_prefix(height));
