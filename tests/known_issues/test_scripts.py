@@ -21,7 +21,15 @@ TIMEOUT_SECONDS = 300
 SLOW_TIMEOUT_SECONDS = 1100
 
 # No race decides their result. When a fix makes one pass, CI fails until its entry is deleted.
-DETERMINISTIC_SCRIPTS = []
+DETERMINISTIC_SCRIPTS = [
+    "commands/missing_signature_is_reported_as_invalid_hex",
+    "commands/python_gateway_raises_attribute_error_for_hex_address",
+    "gateway/gateway_refuses_byte_order_mark",
+    "gateway/stuck_sweep_blocks_every_lane",
+    "history/child_refuses_root_without_error_kind",
+    "libraries/first_process_of_container_ignores_sigterm",
+    "libraries/python_gateway_client_raises_key_error_behind_proxy",
+]
 # They keep all cores busy for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
     "gateway/concurrent_batches_never_commit",
@@ -36,22 +44,17 @@ OTHER_SCRIPTS = [
     "clients/rival_of_committed_block_is_reported_as_unknown_version",
     "clients/rust_client_cannot_speculate_on_preloaded_proposal_after_restart",
     "commands/gateway_blames_mempool_for_lost_quorum",
-    "commands/missing_signature_is_reported_as_invalid_hex",
-    "commands/python_gateway_raises_attribute_error_for_hex_address",
     "commands/top_counts_idle_spare_as_unhealthy",
     "commands/tutorial_restart_does_not_wait_for_gateway",
     "gateway/fees_of_different_assets_are_compared",
     "gateway/gateway_executes_only_ten_blocks_a_second",
-    "gateway/gateway_refuses_byte_order_mark",
     "gateway/gateway_stalls_while_one_replica_is_down",
     "gateway/history_pages_exhaust_gateway_memory",
     "gateway/malformed_submissions_fill_disk",
     "gateway/refused_submissions_stop_blocks",
     "gateway/request_of_exchanges_always_gets_503",
     "gateway/sponsored_sweep_gives_free_block_space",
-    "gateway/stuck_sweep_blocks_every_lane",
     "gateway/unpaid_transactions_fill_blocks_repeatedly",
-    "history/child_refuses_root_without_error_kind",
     "history/crash_loop_restarts_wait_for_silent_shard",
     "history/demoted_replica_with_hung_disk_stays_ready",
     "history/disk_that_hangs_during_replay_keeps_its_vote",
@@ -60,11 +63,9 @@ OTHER_SCRIPTS = [
     "history/replica_restart_loses_proposals",
     "history/split_drops_retained_versions",
     "history/status_counts_voter_with_hung_disk",
-    "libraries/first_process_of_container_ignores_sigterm",
     "libraries/gateway_never_closes_connection_with_unread_response",
     "libraries/openapi_declares_unsigned_integers_as_signed",
     "libraries/oversized_submission_is_reported_as_unavailable",
-    "libraries/python_gateway_client_raises_key_error_behind_proxy",
     "libraries/read_threads_inherit_niceness_of_first_query",
     "membership/decrease_selects_voter_with_higher_min_tolerance",
     "membership/interrupted_wait_leaves_bundles_outdated",
