@@ -98,8 +98,9 @@ fn write_base_segments(
             records,
         })
     });
-    let checkpoint = write_checkpoint(&context.directory, &context.options, ranges, should_sort)?;
-    let store = load_store(context, &checkpoint, None)?;
+    let mut checkpoint =
+        write_checkpoint(&context.directory, &context.options, ranges, should_sort)?;
+    let store = load_store(context, &mut checkpoint, None)?;
     Ok((checkpoint, store))
 }
 

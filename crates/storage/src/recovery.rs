@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use kiroa_trie::{LoggedBlock, Store, StoreError, StoreLoader, StoredSegment};
+use kiroa_trie::{
+    EncodedSegment, LoggedBlock, SegmentFile, Store, StoreError, StoreLoader, StoredSegment,
+};
 use kiroa_types::{Header, HistoryId, MembershipRecord, SubtreeRoot};
 use rayon::prelude::*;
 
@@ -29,6 +31,8 @@ pub const REQUIRED_HEADER_COUNT: u64 = 2 * kiroa_types::limits::MAX_LIVE_SESSION
 /// Size of the blocks that are replayed between two joins of the threads. Parsing expands them
 /// about sevenfold. See `journal/log-format.md`.
 pub(crate) const REPLAY_BATCH_BYTES: usize = 8 << 20;
+/// A byte of a batch takes this much memory: parsed, and as changes in a paged store.
+const MEMORY_PER_BATCH_BYTE: u64 = 16;
 
 /// A replica's state after [`open`](crate::open) or a transfer. All of it is durable.
 #[derive(Debug)]
@@ -125,7 +129,7 @@ pub(crate) fn recover(
         }
         let store = match loaded_store {
             Some(store) => store,
-            None => load_store(context, &manifest.checkpoint, Some(&index))?,
+            None => load_store(context, &mut manifest.checkpoint, Some(&index))?,
         };
         let uncommitted = verify_store(context, &store, &index).map_err(|error| {
             // Only the whole file tells damage from a read error, which may be transient.
@@ -208,10 +212,11 @@ fn verify_store(
 }
 
 /// Opens the segments of `checkpoint`, and advances each from its own height to the committed one
-/// of `index`. Without an index, they are the base state.
+/// of `index`. Without an index, they are the base state. Changes that exceed the memory limit are
+/// written to new files, which `checkpoint` then lists, and no manifest yet.
 pub(crate) fn load_store(
     context: &Context,
-    checkpoint: &Checkpoint,
+    checkpoint: &mut Checkpoint,
     index: Option<&LogIndex>,
 ) -> Result<Store> {
     let Context {
@@ -253,9 +258,12 @@ pub(crate) fn load_store(
     let (reader, segments) = (Arc::new(HandleReader), segments.collect());
     let mut loader =
         StoreLoader::new(layout, reader, options.memory_bytes, segments).map_err(convert_error)?;
+    let mut merged = checkpoint.clone();
+    let batch_bytes =
+        REPLAY_BATCH_BYTES.min((options.memory_bytes / MEMORY_PER_BATCH_BYTE) as usize);
     let mut heights = lowest_height.saturating_add(1)..committed.version.height.saturating_add(1);
     while let Some(index) = index.filter(|_| !heights.is_empty()) {
-        let locations = index.select_blocks(heights.clone(), REPLAY_BATCH_BYTES);
+        let locations = index.select_blocks(heights.clone(), batch_bytes);
         let read_block = |location| -> Result<_> {
             let bucket_hashes = log::read_bucket_hashes(directory, location)?;
             Ok((log::read_block(directory, location)?, bucket_hashes))
@@ -272,8 +280,47 @@ pub(crate) fn load_store(
             _ => directory.report_damage(format!("blocks from height {}: {error}", heights.start)),
         })?;
         heights.start += blocks.len() as u64;
+        let write_segments =
+            |segments: &_| write_merged_segments(context, checkpoint, &mut merged, segments);
+        let result = loader.merge_excess(
+            heights.start - 1,
+            options.get_segment_limits(),
+            write_segments,
+        );
+        result.map_err(|error| match error {
+            StorageError::Store(error) => convert_error(error),
+            error => error,
+        })?;
     }
-    loader.finish(committed.version).map_err(convert_error)
+    let store = loader.finish(committed.version).map_err(convert_error)?;
+    if merged != *checkpoint {
+        // The new files must not be lost while a manifest that lists them survives.
+        directory.sync_entries()?;
+        *checkpoint = merged;
+    }
+    Ok(store)
+}
+
+/// Writes `segments` and lists them in `merged`. Of the files that they replace, it keeps those of `stored`.
+fn write_merged_segments(
+    context: &Context,
+    stored: &Checkpoint,
+    merged: &mut Checkpoint,
+    segments: &[EncodedSegment],
+) -> Result<Vec<Arc<dyn SegmentFile>>> {
+    let (directory, range) = (&context.directory, segments[0].header.range());
+    let replaced = merged.list_overlapping(range).to_vec();
+    let log_position = stored.list_from(range.first)[0].log_position;
+    let entries = merged.write_segments(directory, segments, log_position, usize::MAX)?;
+    for entry in replaced {
+        if entry.generation >= stored.get_next_generation() {
+            directory.remove_file(&entry.format_name())?;
+        }
+    }
+    (entries
+        .iter()
+        .map(|entry| Ok(entry.open_handle(directory)? as _)))
+    .collect()
 }
 
 fn stage_block(context: &Context, store: &Store, record: BlockRecord) -> Result<UncommittedBlock> {

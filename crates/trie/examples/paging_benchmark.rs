@@ -301,10 +301,10 @@ fn main() {
                     .map(|segment| segment.bytes.len())
                     .sum::<usize>();
                 let written = write_segments(options, merge.segments());
-                store.install_merge(
-                    merge,
-                    written.values().map(|(_, file)| file.clone()).collect(),
-                );
+                let files = written.values().map(|(_, file)| file.clone());
+                let mut merges = kiroa_trie::WrittenMerges::default();
+                merges.push_merge(merge, files.collect());
+                store.install_merges(merges);
                 measure_file_call(|| segments.retain(|other, _| !range.covers(*other)));
                 segments.extend(written);
             }

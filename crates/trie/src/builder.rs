@@ -252,6 +252,23 @@ impl StoreBuilder {
         Store::from_tables(layout, tables, version, record_count, None)
     }
 
+    /// Calls `visit` with the stripe's table, if a write set has changed it.
+    pub(crate) fn view_changed_table<R>(
+        &self,
+        stripe_index: usize,
+        visit: impl FnOnce(&Table) -> R,
+    ) -> Option<R> {
+        match &*self.stripes[stripe_index].lock() {
+            Loader::Sorted(table) => Some(visit(table)),
+            Loader::Unsorted(_) | Loader::Failed(_) => None,
+        }
+    }
+
+    pub(crate) fn clear_stripe(&self, stripe_index: usize) {
+        let records = UnsortedRecords::new(self.layout.records_per_bucket());
+        *self.stripes[stripe_index].lock() = Loader::Unsorted(records);
+    }
+
     pub(crate) fn finish_tables(self) -> Result<Vec<Table>, StoreError> {
         let loaders: Vec<_> = self.stripes.into_iter().map(Mutex::into_inner).collect();
         let record_count = loaders.iter().map(Loader::count_records).sum();

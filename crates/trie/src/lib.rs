@@ -81,7 +81,7 @@ pub use intact_records::IntactRecords;
 pub use layout::{DEFAULT_RECORDS_PER_BUCKET, Layout, MAX_SEGMENTS};
 pub use loader::{LoggedBlock, StoreLoader, StoredSegment};
 pub use memory::{MemoryUsage, ReadCounts};
-pub use merge::Merge;
+pub use merge::{Merge, WrittenMerges};
 pub use prefetch::PrefetchedValues;
 pub use proof::{
     PartialProof, Proof, ProofError, ProofLeaf, assemble_proof, fold_roots, fold_subtree_roots,

@@ -1,5 +1,7 @@
 //! Opening a store from its segment files and the log.
 
+mod merge;
+
 use std::sync::Arc;
 
 use kiroa_types::StateVersion;
@@ -56,6 +58,8 @@ pub struct StoreLoader {
     memory_limit: u64,
     /// The lowest prefix and the height of each segment.
     heights: Vec<(u64, u64)>,
+    /// The segments of each stripe.
+    files: Vec<StripeFiles>,
     /// Holds the resident stripes.
     builder: StoreBuilder,
     /// For each stripe, `None` if it is resident.
@@ -83,7 +87,7 @@ impl StoreLoader {
         let record_count: u64 = headers.map(SegmentHeader::record_count).sum();
         let paged_count = choose_paged_count(&layout, &stripes, memory_limit)?;
         let builder = StoreBuilder::new(layout);
-        let paged_stripes = run_tasks(stripes, record_count as usize, |index, files| {
+        let paged_stripes = run_tasks(stripes.clone(), record_count as usize, |index, files| {
             if index < paged_count {
                 return Ok(Some(
                     PagedStripe::load_index(layout.get_stripe_range(index), files)?.into(),
@@ -104,6 +108,7 @@ impl StoreLoader {
             reader,
             memory_limit,
             heights,
+            files: stripes,
             builder,
             paged_stripes,
         })

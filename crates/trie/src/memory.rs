@@ -14,6 +14,13 @@ const PAGED_BYTES_PER_INDEX_BYTE: u64 = 3;
 /// About the size of an open bucket with one record.
 const OPEN_BUCKET_BYTES: usize = 300;
 
+/// The index of a paged stripe takes less than this fraction of its resident records.
+const RESIDENT_BYTES_PER_INDEX_BYTE: usize = 16;
+/// A merge holds an overlay this many times: as a copy, sorted, packed and encoded.
+const MERGE_BYTES_PER_OVERLAY_BYTE: usize = 4;
+/// An index or an overlay of this size is within the memory that any merge takes.
+const ROUTINE_MERGE_BYTES: usize = 8 << 20;
+
 /// The memory of a store's records and hashes, without its versions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemoryUsage {
@@ -25,19 +32,48 @@ pub struct MemoryUsage {
     pub overlay_bytes: u64,
     /// The open buckets.
     pub cache_bytes: u64,
+    /// Reserved for the largest merge, beyond a routine one: for the index of the largest resident
+    /// stripe, or the copies of the largest overlay. Keys with a common prefix make either large.
+    pub merge_bytes: u64,
 }
 
 impl MemoryUsage {
+    pub(crate) fn from_resident_bytes(byte_count: usize) -> Self {
+        let index_bytes = byte_count / RESIDENT_BYTES_PER_INDEX_BYTE;
+        Self {
+            resident_bytes: byte_count as u64,
+            merge_bytes: index_bytes.saturating_sub(ROUTINE_MERGE_BYTES) as u64,
+            ..Self::default()
+        }
+    }
+
+    /// Adds the overlay of one segment.
+    pub(crate) fn add_overlay(&mut self, byte_count: usize) {
+        let merge_bytes =
+            MERGE_BYTES_PER_OVERLAY_BYTE * byte_count.saturating_sub(ROUTINE_MERGE_BYTES);
+        self.overlay_bytes += byte_count as u64;
+        self.merge_bytes = self.merge_bytes.max(merge_bytes as u64);
+    }
+
+    /// Returns the sum of all parts but the cache.
+    pub fn count_required_bytes(&self) -> u64 {
+        self.resident_bytes + self.index_bytes + self.overlay_bytes + self.merge_bytes
+    }
+
     /// Returns whether a resident stripe must be paged out to stay within `limit_bytes`.
     pub(crate) fn has_excess_resident_bytes(&self, limit_bytes: u64) -> bool {
         self.resident_bytes > 0
-            && self.resident_bytes + PAGED_BYTES_PER_INDEX_BYTE * self.index_bytes > limit_bytes
+            && self.resident_bytes
+                + self.merge_bytes
+                + PAGED_BYTES_PER_INDEX_BYTE * self.index_bytes
+                > limit_bytes
     }
 
     /// Returns the memory for the overlay and the cache. With less than half the index, merges would
     /// write whole segments for a few changes each, so the limit is exceeded instead.
-    fn count_spare_bytes(&self, limit_bytes: u64) -> u64 {
-        let spare_bytes = limit_bytes.saturating_sub(self.resident_bytes + self.index_bytes);
+    pub(crate) fn count_spare_bytes(&self, limit_bytes: u64) -> u64 {
+        let spare_bytes =
+            limit_bytes.saturating_sub(self.count_required_bytes() - self.overlay_bytes);
         spare_bytes.max(self.index_bytes / 2)
     }
 }
@@ -49,6 +85,7 @@ impl Sum for MemoryUsage {
             index_bytes: sum.index_bytes + usage.index_bytes,
             overlay_bytes: sum.overlay_bytes + usage.overlay_bytes,
             cache_bytes: sum.cache_bytes + usage.cache_bytes,
+            merge_bytes: sum.merge_bytes.max(usage.merge_bytes),
         })
     }
 }
@@ -176,5 +213,21 @@ impl Store {
             .into_iter()
             .max_by(|left, right| left.1.total_cmp(&right.1));
         best.map(|(range, _)| range)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlay_in_one_segment_leaves_room_for_its_merge() {
+        let count_spare_mib = |overlay_mibs: &[usize]| {
+            let mut usage = MemoryUsage::default();
+            (overlay_mibs.iter()).for_each(|mib| usage.add_overlay(mib << 20));
+            usage.count_spare_bytes(200 << 20) >> 20
+        };
+        assert_eq!(count_spare_mib(&[5; 8]), 200);
+        assert_eq!(count_spare_mib(&[40]), 72);
     }
 }

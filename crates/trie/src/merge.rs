@@ -5,11 +5,15 @@
 //! root must then equal that of the old segments. So a merge needs nothing from the versions but
 //! their write sets, and it verifies all that it read.
 
+mod page_out;
+
 use std::{fmt, io, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_types::StateVersion;
 
+use self::page_out::Part;
+pub(crate) use self::page_out::divide_range;
 use crate::{
     EncodedSegment, SegmentFile, SegmentLimits, SegmentRange, SegmentRead, SegmentReader, Store,
     StoreError, encode_segments,
@@ -57,22 +61,29 @@ struct Successor {
     moves: CursorMoves,
 }
 
+/// Indexes `segments`, which tile `range` and are read from `files`.
+fn index_segments(
+    range: SegmentRange,
+    segments: &[EncodedSegment],
+    files: impl Iterator<Item = Arc<dyn SegmentFile>>,
+) -> Result<PagedTable, StoreError> {
+    let index_segment = |(EncodedSegment { header, bytes }, file): (&EncodedSegment, _)| {
+        let index = header.check_index(&bytes[header.locate_index()])?;
+        PagedSegment::new(*header, index, file)
+    };
+    let segments = segments.iter().zip(files).map(index_segment);
+    let table = PagedTable::new(range, segments.collect::<Result<_, _>>()?);
+    LoadingTable::new(table).finish(&SerialReader)
+}
+
 impl Successor {
-    /// Indexes `segments`, which tile `range`.
     fn new(
         range: SegmentRange,
         segments: &[EncodedSegment],
         moves: CursorMoves,
     ) -> Result<Self, StoreError> {
-        let index_segment = |EncodedSegment { header, bytes }: &EncodedSegment| {
-            let index = header.check_index(&bytes[header.locate_index()])?;
-            PagedSegment::new(*header, index, Arc::new(MemoryFile(bytes.clone())))
-        };
-        let segments = segments
-            .iter()
-            .map(index_segment)
-            .collect::<Result<_, _>>()?;
-        let table = LoadingTable::new(PagedTable::new(range, segments)).finish(&SerialReader)?;
+        let files = (segments.iter()).map(|it| Arc::new(MemoryFile(it.bytes.clone())) as _);
+        let table = index_segments(range, segments, files)?;
         Ok(Self { table, moves })
     }
 
@@ -95,8 +106,47 @@ impl Successor {
 /// the write sets of all versions that are hashed meanwhile.
 pub struct Merge {
     segments: Vec<EncodedSegment>,
-    /// `None` if the stripe stays resident.
-    successor: Option<Successor>,
+    effect: Effect,
+}
+
+/// What the installation of a [`Merge`] does.
+enum Effect {
+    KeepResident,
+    PageOut(SegmentRange, Box<Input>),
+    ReplacePaged(Box<Successor>),
+}
+
+/// Merges whose files are written. Of a resident range it keeps only the index, and that only while
+/// the store is above its limit.
+#[derive(Default)]
+pub struct WrittenMerges {
+    successors: Vec<(Successor, Vec<Arc<dyn SegmentFile>>)>,
+    parts: Vec<Part>,
+}
+
+impl WrittenMerges {
+    /// Adds `merge` with its `files`, one for each of the segments.
+    pub fn push_merge(&mut self, merge: Merge, files: Vec<Arc<dyn SegmentFile>>) {
+        assert_eq!(merge.segments.len(), files.len());
+        match merge.effect {
+            Effect::KeepResident => {}
+            Effect::PageOut(range, input) => {
+                let table = index_segments(range, &merge.segments, files.into_iter());
+                let table = table.expect("new segments match their own index");
+                (self.parts).push(Part::new(table, input.return_path, input.moves));
+            }
+            Effect::ReplacePaged(successor) => self.successors.push((*successor, files)),
+        }
+        self.parts.iter_mut().for_each(Part::follow_cursor);
+    }
+}
+
+impl fmt::Debug for WrittenMerges {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("WrittenMerges")
+            .finish_non_exhaustive()
+    }
 }
 
 impl Merge {
@@ -125,7 +175,8 @@ struct Input {
 }
 
 impl Store {
-    /// Encodes the records of `range` at `version`. `range` is one or more whole segments of one stripe.
+    /// Encodes the records of `range` at `version`. `range` is within one stripe and, if that is paged,
+    /// one or more whole segments. See [`Self::iter_merge_ranges`].
     pub fn prepare_merge(
         &self,
         version: StateVersion,
@@ -159,19 +210,11 @@ impl Store {
             &self.export_range(version, range)?,
             limits,
         )?;
-        let is_stripe = range
-            == self
-                .layout
-                .get_stripe_range(self.layout.find_stripe(range.first));
-        let mut successor = None;
-        if is_stripe && self.has_excess_resident_bytes() {
-            let successor = successor.insert(Successor::new(range, &segments, input.moves)?);
-            successor.apply_paths(&[input.return_path]);
-        }
-        Ok(Merge {
-            segments,
-            successor,
-        })
+        let effect = match self.has_excess_resident_bytes() {
+            true => Effect::PageOut(range, input.into()),
+            false => Effect::KeepResident,
+        };
+        Ok(Merge { segments, effect })
     }
 
     fn collect_input(
@@ -236,22 +279,21 @@ impl Store {
         snapshot.list_damaged_ranges()
     }
 
-    /// Reads the merged range from `files`, one for each of the segments, from now on. The merge of
-    /// a whole resident stripe frees its memory, if the store was above its limit.
-    pub fn install_merge(&self, merge: Merge, files: Vec<Arc<dyn SegmentFile>>) {
-        assert_eq!(merge.segments.len(), files.len());
-        let Some(mut successor) = merge.successor else {
-            return;
-        };
+    /// Reads the merged ranges from their files from now on. Consecutive merges of a whole resident
+    /// stripe free its memory, if the store was above its limit.
+    pub fn install_merges(&self, merges: WrittenMerges) {
         let _replay_guard = self.replay_lock.lock();
-        let (range, moves) = (successor.table.range(), successor.moves.clone());
-        // Most moves are applied before the lock is taken.
-        successor.follow_cursor();
-        self.stripes[self.layout.find_stripe(range.first)].install_table(range, &moves, || {
+        for (mut successor, files) in merges.successors {
+            let (range, moves) = (successor.table.range(), successor.moves.clone());
+            // Most moves are applied before the lock is taken.
             successor.follow_cursor();
-            successor.table.replace_files(files);
-            successor.table
-        });
+            self.stripes[self.layout.find_stripe(range.first)].install_table(range, &moves, || {
+                successor.follow_cursor();
+                successor.table.replace_files(files);
+                successor.table
+            });
+        }
+        self.install_parts(merges.parts);
     }
 }
 
@@ -278,6 +320,6 @@ fn merge_paged_range(
     }
     Ok(Merge {
         segments,
-        successor: Some(successor),
+        effect: Effect::ReplacePaged(successor.into()),
     })
 }

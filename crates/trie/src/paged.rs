@@ -121,6 +121,11 @@ impl PagedTable {
         table
     }
 
+    /// Joins `tables`, which tile `range` in key order and have empty caches.
+    pub(crate) fn join_tables(range: PrefixRange, tables: impl Iterator<Item = Self>) -> Self {
+        Self::new(range, tables.flat_map(|table| table.segments).collect())
+    }
+
     fn index_segments(&mut self) {
         let ranges = self.segments.iter().map(|segment| segment.header.range());
         assert!(self.range.is_tiled_by(ranges.clone()));
@@ -138,7 +143,7 @@ impl PagedTable {
         };
         for segment in &self.segments {
             usage.index_bytes += (size_of::<PagedSegment>() + segment.tree.count_bytes()) as u64;
-            usage.overlay_bytes += segment.overlay.count_bytes() as u64;
+            usage.add_overlay(segment.overlay.count_bytes());
         }
         usage
     }

@@ -80,7 +80,7 @@ impl Store {
         let mut ready: Vec<_> = (tasks.into_iter().zip(&mut results))
             .map(|(task, result)| (task, result, BucketReads::default()))
             .collect();
-        let mut waiting = Vec::new();
+        let (mut waiting, mut has_read) = (Vec::new(), false);
         loop {
             let round = run_tasks(ready, record_count, |_, (mut task, result, mut reads)| {
                 match attempt(&mut task, &mut reads) {
@@ -95,6 +95,10 @@ impl Store {
             if waiting.is_empty() {
                 drop(waiting);
                 return Ok(results.into_iter().flatten().collect());
+            }
+            // One call may open more buckets than the cache holds.
+            if std::mem::replace(&mut has_read, true) {
+                self.trim_caches();
             }
             let (mut task_count, mut byte_count) = (0, 0);
             while task_count < waiting.len() && byte_count < ROUND_BYTES {

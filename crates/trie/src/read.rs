@@ -7,7 +7,7 @@ use kiroa_types::{Key, StateVersion, ValueList};
 use parking_lot::RwLockReadGuard;
 
 use crate::{
-    Store, StoreError,
+    SegmentLimits, Store, StoreError,
     buckets::MAX_RUN_DEPTH,
     paging::ReadPurpose,
     reader::Reader,
@@ -174,7 +174,7 @@ impl Store {
             return self.export_paged_range(&version, range);
         };
         let part_bits = (bucket_count / BUCKETS_PER_LOCK).max(1).ilog2();
-        let mut bytes = Vec::with_capacity(record_count * 43);
+        let mut bytes = Vec::new();
         // Parts are packed into a reused buffer, so that page faults in `bytes` hold no lock.
         let mut part = Vec::new();
         let mut ranges: Vec<_> = (0..1 << part_bits)
@@ -201,6 +201,10 @@ impl Store {
             })?;
             if result.is_none() {
                 return self.export_paged_range(&version, range);
+            }
+            // The count assumes even keys, and most ranges beside a common prefix are empty.
+            if bytes.is_empty() && !part.is_empty() {
+                bytes.reserve((record_count * 43).min(SegmentLimits::default().max_segment_bytes));
             }
             bytes.append(&mut part);
         }

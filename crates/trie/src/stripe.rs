@@ -100,6 +100,11 @@ impl Contents {
         moves
     }
 
+    /// Returns whether `moves` has received every move since its creation.
+    fn is_followed_by(&self, moves: &CursorMoves) -> bool {
+        (self.merges.lock().iter()).any(|other| other.as_ptr() == Arc::as_ptr(&moves.0))
+    }
+
     fn set_cursor(&mut self, cursor: &Arc<Version>, path: &Arc<Path>) {
         self.cursor = cursor.clone();
         self.merges.get_mut().retain(|moves| {
@@ -296,8 +301,8 @@ impl Stripe {
         contents.cursor = version.clone();
     }
 
-    /// Replaces the records in `range` with the table of a merge, which `finish_table` brings to
-    /// the cursor. It does nothing if a replay or another merge has overtaken that merge, since
+    /// Replaces the paged records in `range` with the table of a merge, which `finish_table` brings
+    /// to the cursor. It does nothing if a replay or another merge has overtaken that merge, since
     /// the stripe's own table and files then remain valid.
     pub(crate) fn install_table(
         &self,
@@ -305,29 +310,37 @@ impl Stripe {
         moves: &CursorMoves,
         finish_table: impl FnOnce() -> PagedTable,
     ) {
+        let (tree, mut contents) = (self.tree.lock(), self.contents.write());
+        let is_following = contents.is_followed_by(moves);
+        let table = contents.table.as_paged_mut();
+        if !is_following || table.widen_to_segments(range) != range {
+            return;
+        }
+        let mut merged = finish_table();
+        table.exchange_segments(&mut merged);
+        *self.usage.lock() = table.measure_memory();
+        // Freeing the memory and closing the files takes milliseconds.
+        drop((tree, contents, merged));
+    }
+
+    /// As [`Self::install_table`], for all records of a resident stripe, which `finish_table` receives.
+    pub(crate) fn page_out(
+        &self,
+        moves: &CursorMoves,
+        finish_table: impl FnOnce(HashedTable<'_>) -> PagedTable,
+    ) {
         let (mut tree, mut contents) = (self.tree.lock(), self.contents.write());
-        let merges = contents.merges.get_mut();
-        let is_following = merges
-            .iter()
-            .any(|other| other.as_ptr() == Arc::as_ptr(&moves.0));
-        let replaced = match &mut contents.table {
-            _ if !is_following => return,
-            StripeTable::Paged(table) if table.widen_to_segments(range) != range => return,
-            StripeTable::Paged(table) => {
-                let mut merged = finish_table();
-                table.exchange_segments(&mut merged);
-                StripeTable::Paged(merged)
-            }
-            table @ StripeTable::Resident(_) => {
-                let merged = finish_table();
-                assert_eq!(merged.hash_range(range), tree.as_nodes()[1]);
-                std::mem::replace(table, StripeTable::Paged(merged))
-            }
+        let table = contents.table.get_resident();
+        let Some(table) = table.filter(|_| contents.is_followed_by(moves)) else {
+            return;
         };
+        let merged = finish_table(HashedTable { table, tree: &tree });
+        assert_eq!(merged.hash_range(merged.range()), tree.as_nodes()[1]);
+        *self.usage.lock() = merged.measure_memory();
+        let replaced = std::mem::replace(&mut contents.table, StripeTable::Paged(merged));
         let replaced_tree = std::mem::replace(&mut *tree, HashTree::new());
         self.is_resident.store(false, Relaxed);
-        *self.usage.lock() = measure_memory(&contents.table, &tree);
-        // Freeing the memory and closing the files takes milliseconds.
+        // Freeing the memory takes milliseconds.
         drop((tree, contents, replaced, replaced_tree));
     }
 
@@ -433,10 +446,9 @@ fn apply_steps(
 
 fn measure_memory(table: &StripeTable, tree: &HashTree) -> MemoryUsage {
     match table {
-        StripeTable::Resident(table) => MemoryUsage {
-            resident_bytes: (table.count_bytes() + tree.count_bytes()) as u64,
-            ..MemoryUsage::default()
-        },
+        StripeTable::Resident(table) => {
+            MemoryUsage::from_resident_bytes(table.count_bytes() + tree.count_bytes())
+        }
         StripeTable::Paged(table) => table.measure_memory(),
     }
 }

@@ -7,6 +7,7 @@ use crate::{
     hash_tree::HashTree,
     record::{Record, ValuePool},
     shape::PrefixRange,
+    subtree_hasher::hash_borrowed_subtrees,
     table::Table,
 };
 
@@ -44,6 +45,22 @@ impl<'a> HashedTable<'a> {
             Some(branch) => Subtree::Branch(branch),
             None => Subtree::Run(&buckets.get_all_records()[entry.to_range()], buckets.pool()),
         }
+    }
+
+    /// Returns the hash of `range`, which is within the table's.
+    pub(crate) fn hash_range(self, range: PrefixRange) -> Hash {
+        let (mut subtree, mut hash) = (self.get_subtree(1), self.tree.as_nodes()[1]);
+        for depth in self.table.shape().range.depth..range.depth {
+            let parent = PrefixRange::from_prefix(range.first, depth);
+            let (children, Some(hashes)) = self.divide_subtree(subtree, parent) else {
+                let mut records = Vec::new();
+                self.table.collect_records(range, usize::MAX, &mut records);
+                return hash_borrowed_subtrees(&records, vec![(range.depth, 0..records.len())])[0];
+            };
+            let side = parent.find_side(range.first);
+            (subtree, hash) = (children[side], hashes[side]);
+        }
+        hash
     }
 
     /// Starts to load what [`Self::divide_subtree`] reads.

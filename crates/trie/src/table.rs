@@ -65,6 +65,12 @@ impl Table {
         header.locate_records().len() as u64 + bucket_count * bucket_bytes as u64
     }
 
+    /// Returns about the memory of the table with its hashes.
+    pub(crate) fn estimate_hashed_bytes(&self) -> usize {
+        let node_count = self.shape.bucket_count + self.buckets.count_branches();
+        self.count_bytes() + node_count * 2 * size_of::<Hash>()
+    }
+
     pub(crate) fn count_bytes(&self) -> usize {
         size_of_val(&self.entries[..]) + self.buckets.count_bytes()
     }
@@ -123,7 +129,17 @@ impl Table {
 
     /// Counts the neighbors that are below `key`. A count above 2^27 may be too low.
     pub(crate) fn count_lower_neighbors(&self, key: &Key) -> usize {
-        let range = find_neighborhood(key.get_prefix());
+        self.count_records_below(find_neighborhood(key.get_prefix()), key)
+    }
+
+    /// Counts the records in `range`, except one with its highest key. A count above 2^27 may be too low.
+    pub(crate) fn count_records_in(&self, range: PrefixRange) -> usize {
+        let mut last_key = Hash([u8::MAX; 32]);
+        last_key.0[..8].copy_from_slice(&range.last().to_be_bytes());
+        self.count_records_below(range, &last_key)
+    }
+
+    fn count_records_below(&self, range: PrefixRange, key: &Key) -> usize {
         (self.shape.list_buckets(range))
             .map(|node| (self.buckets).count_records_below(self.get_bucket(node), range.first, key))
             .sum()

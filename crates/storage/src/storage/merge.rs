@@ -7,7 +7,7 @@
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use bytes::Bytes;
-use kiroa_trie::{Merge, SegmentFile, SegmentRange, Store, StoreError};
+use kiroa_trie::{Merge, SegmentFile, SegmentRange, Store, StoreError, WrittenMerges};
 use kiroa_types::StateVersion;
 
 use super::{Checkpoints, Context, DamageSite, Storage};
@@ -31,6 +31,25 @@ pub(super) fn compute_due_position(checkpoint: &Checkpoint, options: &Options) -
     let log_bytes = proportional_bytes.max(options.min_checkpoint_log_bytes);
     let positions = checkpoint.segments.iter().map(|entry| entry.log_position);
     (positions.min().unwrap_or(0)).saturating_add(log_bytes.max(1))
+}
+
+/// Merges whose files are written, and that no manifest lists yet.
+struct MergeStep {
+    checkpoint: Checkpoint,
+    merges: WrittenMerges,
+    replaced: Vec<SegmentEntry>,
+    written_bytes: u64,
+}
+
+impl MergeStep {
+    fn new(checkpoints: &Checkpoints) -> Self {
+        Self {
+            checkpoint: checkpoints.manifest.checkpoint.clone(),
+            merges: WrittenMerges::default(),
+            replaced: Vec::new(),
+            written_bytes: 0,
+        }
+    }
 }
 
 impl Storage {
@@ -184,89 +203,107 @@ impl Storage {
         is_checkpoint: bool,
     ) -> Result<CheckpointProgress> {
         let options = &self.context.options;
-        let (mut merges, mut written_bytes) = (Vec::new(), 0);
-        for &range in ranges {
-            if written_bytes >= options.step_bytes.max(1) as u64 {
+        let (limits, mut step) = (options.get_segment_limits(), MergeStep::new(checkpoints));
+        let mut merged_count = 0;
+        'ranges: for &range in ranges {
+            if step.written_bytes >= options.step_bytes.max(1) as u64 {
                 break;
             }
-            let (mut height, peer_records) = (0, self.take_peer_records(range));
-            let result = self.run_export(store, self.get_committed().header.version, |version| {
-                height = version.height;
-                store.prepare_repair(version, range, &peer_records, options.get_segment_limits())
-            });
-            match result {
-                // A start could not bring the other segments to this height.
-                Ok(_) if height > self.get_committed().get_height() => {
-                    return Ok(CheckpointProgress::AwaitingHeader);
-                }
-                Ok(merge) => {
-                    let sizes = merge.segments().iter().map(|segment| segment.bytes.len());
-                    written_bytes += sizes.sum::<usize>() as u64;
-                    merges.push(merge);
-                }
-                Err(StoreError::Unreadable { range, reason }) => {
-                    let is_new = !self.damage.lock().is_range_lost(range);
-                    // More buckets may have failed since the peers' records were requested.
-                    if is_new || !peer_records.is_empty() {
-                        self.record_lost_range(store, range, &reason);
+            let peer_records = self.take_peer_records(range);
+            // Resident records may have outgrown their segment by any factor. They read no file.
+            for part in store.iter_merge_ranges(range, limits) {
+                let mut height = 0;
+                let committed = self.get_committed().header.version;
+                let result = self.run_export(store, committed, |version| {
+                    height = version.height;
+                    store.prepare_repair(version, part, &peer_records, limits)
+                });
+                let no_progress = CheckpointProgress::Advanced { written_bytes: 0 };
+                match result {
+                    // A start could not bring the other segments to this height.
+                    Ok(_) if height > self.get_committed().get_height() => {
+                        return Ok(CheckpointProgress::AwaitingHeader);
                     }
-                    match (merges.is_empty(), is_new) {
-                        (true, false) => return Ok(CheckpointProgress::AwaitingSegment),
-                        (true, true) => return Ok(CheckpointProgress::Advanced { written_bytes }),
-                        (false, _) => break,
+                    Ok(merge) => {
+                        if !self.write_merge(&mut step, merge)? {
+                            return Ok(no_progress);
+                        }
                     }
+                    Err(StoreError::Unreadable { range, reason }) => {
+                        let is_new = !self.damage.lock().is_range_lost(range);
+                        // More buckets may have failed since the peers' records were requested.
+                        if is_new || !peer_records.is_empty() {
+                            self.record_lost_range(store, range, &reason);
+                        }
+                        match (merged_count, is_new) {
+                            (0, false) => return Ok(CheckpointProgress::AwaitingSegment),
+                            (0, true) => return Ok(no_progress),
+                            _ => break 'ranges,
+                        }
+                    }
+                    Err(error) => return Err(error.into()),
                 }
-                Err(error) => return Err(error.into()),
             }
+            merged_count += 1;
         }
-        let is_last = is_checkpoint && merges.len() == ranges.len();
-        self.commit_merges(checkpoints, store, merges, is_last)?;
+        let is_last = is_checkpoint && merged_count == ranges.len();
+        let written_bytes = step.written_bytes;
+        self.commit_merges(checkpoints, store, step, is_last)?;
         Ok(match is_last {
             true => CheckpointProgress::Completed,
             false => CheckpointProgress::Advanced { written_bytes },
         })
     }
 
-    /// Makes `merges` durable, installs them, and removes what they replace. `is_last` completes the
-    /// checkpoint, and the repair that has begun it.
+    /// Writes the files of `merge`, and adds it to `step`. Returns false if one is unreadable: the old
+    /// files then stay valid, and the next step writes the new ones again.
+    fn write_merge(&self, step: &mut MergeStep, merge: Merge) -> Result<bool> {
+        let (directory, checkpoint) = (&self.context.directory, &mut step.checkpoint);
+        let sync_bytes = self.context.options.checkpoint_sync_bytes;
+        for segment in merge.segments() {
+            (step.replaced).extend_from_slice(checkpoint.list_overlapping(segment.header.range()));
+            step.written_bytes += segment.bytes.len() as u64;
+        }
+        let log_position = self.count_log_bytes();
+        let entries =
+            checkpoint.write_segments(directory, merge.segments(), log_position, sync_bytes)?;
+        let open_file =
+            |entry: &SegmentEntry| Ok(entry.open_handle(directory)? as Arc<dyn SegmentFile>);
+        match entries.iter().map(open_file).collect::<Result<_>>() {
+            Ok(files) => step.merges.push_merge(merge, files),
+            Err(error) if error.is_unreadable() => {
+                self.report_damage(DamageSite::Replaced, error);
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// Makes the merges of `step` durable, installs them, and removes what they replace. `is_last`
+    /// completes the checkpoint, and the repair that has begun it.
     fn commit_merges(
         &self,
         checkpoints: &mut Checkpoints,
         store: &Store,
-        merges: Vec<Merge>,
+        step: MergeStep,
         is_last: bool,
     ) -> Result<()> {
         let Context {
             directory, options, ..
         } = &self.context;
-        let mut checkpoint = checkpoints.manifest.checkpoint.clone();
-        let (log_position, sync_bytes) = (self.count_log_bytes(), options.checkpoint_sync_bytes);
-        let (mut replaced, mut installations, mut written_bytes) = (Vec::new(), Vec::new(), 0);
-        for merge in merges {
-            for segment in merge.segments() {
-                replaced.extend_from_slice(checkpoint.list_overlapping(segment.header.range()));
-                written_bytes += segment.bytes.len() as u64;
-            }
-            let entries =
-                checkpoint.write_segments(directory, merge.segments(), log_position, sync_bytes)?;
-            let handles = entries.iter().map(|entry| entry.open_handle(directory));
-            match handles.collect::<Result<Vec<_>>>() {
-                Ok(handles) => installations.push((merge, handles)),
-                // The old files stay valid, and the next step writes the new ones again.
-                Err(error) if error.is_unreadable() => {
-                    self.report_damage(DamageSite::Replaced, error);
-                    return Ok(());
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        let MergeStep {
+            checkpoint,
+            merges,
+            mut replaced,
+            written_bytes,
+        } = step;
         replaced.dedup();
+        let partition = self.context.get_partition_range();
+        assert!(checkpoint.is_covering(partition), "a merge has left a gap");
         let repair_start = checkpoints.repair_start.filter(|_| is_last);
         self.replace_manifest(checkpoints, checkpoint, is_last)?;
-        for (merge, handles) in installations {
-            let files = handles.into_iter().map(|it| it as Arc<dyn SegmentFile>);
-            store.install_merge(merge, files.collect());
-        }
+        store.install_merges(merges);
         // Each range of the list must be whole segments of the store.
         *self.checkpoint.lock() = checkpoints.manifest.checkpoint.clone().into();
         for entry in replaced {

@@ -100,15 +100,18 @@ impl Storage {
             | TransferRequest::SegmentsUpTo { first_prefix, .. } => {
                 self.hold_log(committed.height.saturating_add(1));
                 let limits = self.context.options.get_segment_limits();
-                let merge_segment = |entry: &SegmentEntry| {
+                let merge_range = |range| {
                     let merge = self.run_export(store, committed, |version| {
-                        store.prepare_merge(version, entry.range, limits)
+                        store.prepare_merge(version, range, limits)
                     })?;
                     Ok(merge.segments().to_vec())
                 };
                 let checkpoint = self.get_checkpoint();
-                let entries = checkpoint.list_from(first_prefix);
-                self.collect_segments(first_prefix, committed.height, entries, merge_segment)?
+                let merges = (checkpoint.list_from(first_prefix).iter())
+                    .flat_map(|entry| store.iter_merge_ranges(entry.range, limits))
+                    .filter(|range| range.last() >= first_prefix)
+                    .map(merge_range);
+                self.collect_segments(first_prefix, committed.height, merges)?
             }
             TransferRequest::LoggedBlock { height } => {
                 let mut records = self.read_blocks(height..height.saturating_add(1), 0)?;
@@ -150,7 +153,11 @@ impl Storage {
                 false => &[],
             };
             let read_segment = |entry: &SegmentEntry| Ok(vec![self.read_segment(entry)?]);
-            self.collect_segments(first_prefix, lowest_height, entries, read_segment)
+            self.collect_segments(
+                first_prefix,
+                lowest_height,
+                entries.iter().map(read_segment),
+            )
         })
     }
 
@@ -159,13 +166,12 @@ impl Storage {
         &self,
         first_prefix: u64,
         lowest_height: u64,
-        entries: &[SegmentEntry],
-        load_segments: impl Fn(&SegmentEntry) -> Result<Vec<EncodedSegment>>,
+        loads: impl Iterator<Item = Result<Vec<EncodedSegment>>>,
     ) -> Result<TransferPiece> {
         let options = &self.context.options;
         let (mut segments, mut byte_count) = (Vec::new(), 0);
-        'entries: for entry in entries {
-            let mut loaded = load_segments(entry)?;
+        'entries: for loaded in loads {
+            let mut loaded = loaded?;
             loaded.retain(|segment| segment.header.range().last() >= first_prefix);
             for segment in &loaded {
                 let parts = match cut_segment(segment, first_prefix, options.get_piece_limits()) {

@@ -356,3 +356,50 @@ fn repair_advances_a_peers_copy_that_is_older_than_the_repair() {
     }
     assert_eq!(open_paged(&disk).unwrap().get_height(), 23);
 }
+
+/// Returns a disk whose log has every change since genesis, and options with which those exceed the limit.
+fn create_disk_with_long_log(memory_bytes: u64) -> (MemoryDisk, Options) {
+    let disk = create_marked_disk();
+    let mut options = Options {
+        min_checkpoint_log_bytes: u64::MAX / 2,
+        ..Options::for_tests()
+    };
+    let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+    replica.commit_through(20).unwrap();
+    replica.0.storage.append(&[], true).unwrap();
+    (options.memory_bytes, options.max_segment_bytes) = (memory_bytes, 1000);
+    (disk, options)
+}
+
+#[test]
+fn start_merges_the_changes_that_exceed_its_memory_limit() {
+    // With the second limit, the records of the files fit, but not those that the log adds.
+    for memory_bytes in [2500, 4200] {
+        let (disk, options) = create_disk_with_long_log(memory_bytes);
+        for _ in 0..2 {
+            let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+            let usage = replica.0.store.get_memory_usage();
+            let max_bytes =
+                memory_bytes.max(usage.index_bytes * 3 / 2) + 2 * options.max_segment_bytes;
+            assert!(usage.count_required_bytes() <= max_bytes, "{usage:?}");
+            let sizes = list_segment_files(&disk)
+                .into_iter()
+                .map(|name| disk.export_files()[&name].len() as u64);
+            assert_eq!(sizes.sum::<u64>(), replica.0.storage.count_segment_bytes());
+        }
+    }
+}
+
+#[test]
+fn power_loss_during_the_merges_of_a_start_loses_nothing() {
+    for operation_count in 0.. {
+        let (disk, options) = create_disk_with_long_log(2500);
+        disk.fail_after(operation_count);
+        let is_complete = Replica::open_with(share_disk(&disk), &options).is_ok();
+        disk.lose_power(operation_count);
+        assert_eq!(Replica::open(&disk).unwrap().get_height(), 20);
+        if is_complete {
+            return assert!(operation_count > 20, "{operation_count} operations");
+        }
+    }
+}

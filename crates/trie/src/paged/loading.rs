@@ -2,8 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use kiroa_types::Hash;
+
 use super::{BucketReads, PagedTable, Stall, Stub, complete_attempt, open::HASHED_BUCKET_COUNT};
-use crate::{SegmentReader, StoreError, record::RecordRef, shape::PrefixRange, table::BURST_SIZE};
+use crate::{
+    MemoryUsage, SegmentReader, StoreError, record::RecordRef, shape::PrefixRange,
+    table::BURST_SIZE,
+};
 
 /// Number of buckets that are read together. It bounds the memory of a start.
 const READ_BUCKET_COUNT: usize = 32 * HASHED_BUCKET_COUNT;
@@ -22,6 +27,25 @@ impl LoadingTable {
             table,
             stale_ranges: BTreeSet::new(),
         }
+    }
+
+    pub(crate) fn range(&self) -> PrefixRange {
+        self.table.range
+    }
+
+    pub(crate) fn measure_memory(&self) -> MemoryUsage {
+        self.table.measure_memory()
+    }
+
+    /// Returns the packed records of the segment of `range`, if it has changes. Only the final root
+    /// verifies them.
+    pub(crate) fn read_changed_segment(
+        &self,
+        range: PrefixRange,
+    ) -> Result<Option<Vec<u8>>, StoreError> {
+        let segment = &self.table.segments[self.table.find_segment(range.first)];
+        let snapshot = (segment.overlay.len() > 0).then(|| self.table.take_snapshot(range));
+        (snapshot.map(|snapshot| snapshot.read_records(range, &[], &[]))).transpose()
     }
 
     /// As [`PagedTable::load_ranges`]. Only the final root verifies the records.
@@ -73,6 +97,22 @@ impl LoadingTable {
                 }
             }
         }
+    }
+
+    /// Like [`Self::finish`], for a table that had all its hashes before the changes. It takes those of
+    /// the changed buckets from `hash_range`, and reads nothing.
+    pub(crate) fn finish_with_hashes(self, hash_range: impl Fn(PrefixRange) -> Hash) -> PagedTable {
+        let (mut table, ranges) = (self.table, Vec::from_iter(self.stale_ranges));
+        let locations = table.locate_buckets(&ranges, |range| range.first);
+        for &location in &locations {
+            let hash = hash_range(location.range);
+            table.get_tree_mut(location).set_hash(location.node, hash);
+        }
+        table.hash_ancestors(&locations, u32::MAX, &mut Vec::new());
+        for segment in &mut table.segments {
+            segment.unmerged_count = segment.overlay.len();
+        }
+        table
     }
 
     /// Reads and hashes the buckets whose hash no block gave, then hashes the nodes above all buckets.

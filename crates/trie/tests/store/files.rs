@@ -125,7 +125,10 @@ impl Files {
         self.segments.keys().copied().collect()
     }
 
-    fn write_segments(&mut self, segments: &[EncodedSegment]) -> Vec<Arc<dyn SegmentFile>> {
+    pub(crate) fn write_segments(
+        &mut self,
+        segments: &[EncodedSegment],
+    ) -> Vec<Arc<dyn SegmentFile>> {
         let write_segment = |segment: &EncodedSegment| {
             let range = segment.header.range();
             self.segments
@@ -146,7 +149,9 @@ impl Files {
 
     pub(crate) fn install_merge(&mut self, store: &Store, merge: Merge) {
         let files = self.write_segments(merge.segments());
-        store.install_merge(merge, files);
+        let mut written = kiroa_trie::WrittenMerges::default();
+        written.push_merge(merge, files);
+        store.install_merges(written);
     }
 
     /// Runs the merges that the memory limit of `store` needs.

@@ -306,6 +306,33 @@ fn a_paged_store_replays_the_write_sets_of_a_resident_one() {
 }
 
 #[test]
+fn a_stripe_is_paged_out_in_parts_while_blocks_commit_and_nothing_is_read() {
+    let mut chain = Chain::new(KEY_COUNT / 2, u64::MAX);
+    chain.store.set_memory_limit(MEMORY_LIMIT);
+    let (stripe, limits) = (chain.store.select_merge().unwrap(), chain.files.limits);
+    let parts = Vec::from_iter(chain.store.iter_merge_ranges(stripe, limits));
+    assert!(parts.len() > 2, "{parts:?}");
+    let mut written = kiroa_trie::WrittenMerges::default();
+    for part in parts {
+        // As under load, the cursor is ahead of the merged version, and moves during the write.
+        let version = chain.version;
+        chain.commit_credits(3000);
+        let merge = chain.store.prepare_merge(version, part, limits).unwrap();
+        chain.commit_credits(3000);
+        let files = chain.files.write_segments(merge.segments());
+        written.push_merge(merge, files);
+    }
+    chain.commit_credits(3000);
+    let read_bytes = chain.files.count_read_bytes();
+    chain.store.install_merges(written);
+    assert!(!chain.store.is_resident());
+    assert_eq!(chain.files.count_read_bytes(), read_bytes);
+    chain.commit_credits(3000);
+    chain.check_state(&chain.store);
+    chain.check_state(&chain.files.open_store(u64::MAX, chain.version).unwrap());
+}
+
+#[test]
 fn a_stripe_stays_resident_if_a_replay_overtakes_its_merge() {
     let (mut source, mut chain) = (
         Chain::new(KEY_COUNT, u64::MAX),

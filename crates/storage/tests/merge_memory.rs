@@ -1,0 +1,132 @@
+//! The memory that merges allocate if all keys share a prefix. The allocator counts the whole process,
+//! so this test has its own binary.
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use kiroa_storage::*;
+use kiroa_types::{BuildId, Hash, Header, UpdateListBuilder, Value};
+
+static ALLOCATED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+struct CountingAllocator;
+
+// SAFETY: both methods pass their arguments to `System` unchanged.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let byte_count = ALLOCATED_BYTES.fetch_add(layout.size(), Relaxed) + layout.size();
+        PEAK_BYTES.fetch_max(byte_count, Relaxed);
+        // SAFETY: the caller meets the same requirements.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        ALLOCATED_BYTES.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: the caller meets the same requirements.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+const KEY_COUNT: usize = 100_000;
+const RECORD_BYTES: usize = 41 * KEY_COUNT;
+
+fn open_replica(disk: Arc<dyn Disk>, identity: Identity) -> Recovered {
+    let options = Options {
+        max_segment_bytes: 128 << 10,
+        step_bytes: 32 << 10,
+        ..Options::default()
+    };
+    let config = ReplicaConfig::new(identity, 3, Default::default());
+    match open(disk, &config, &options, None).unwrap() {
+        Opened::Recovered(recovered) => *recovered,
+        Opened::Empty(_) => panic!("expected a state"),
+    }
+}
+
+/// Commits one block whose keys share 16 bits.
+fn commit_keys(Recovered { storage, store, .. }: &Recovered) {
+    let (base, mut updates) = (storage.get_committed().header, UpdateListBuilder::default());
+    for index in 0..KEY_COUNT {
+        let mut key = Hash::digest(&index.to_le_bytes());
+        key.0[..2].copy_from_slice(&[0x5a, 0xc3]);
+        updates.push_set(&key, &Value::from_counter(u64::MAX));
+    }
+    let write_set = store.resolve(base.version, &[updates.finish()]).unwrap();
+    let (block_hash, version) = (Hash::ZERO, base.version.derive_child(&Hash::ZERO));
+    let record = BlockRecord {
+        builds: vec![BuildId(1)],
+        version,
+        base_version: base.version,
+        block_hash,
+        epoch: 1,
+        write_set: write_set.encode(),
+        write_set_digest: write_set.digest(),
+        receipts: Default::default(),
+    };
+    store.stage(base.version, version, write_set).unwrap();
+    let header = CommittedHeader {
+        header: Header {
+            version,
+            block_hash,
+            ..base
+        },
+        subtree_root: store.compute_root(version).unwrap(),
+    };
+    let entries = [LogEntry::Block(record), LogEntry::Commit(header)];
+    storage.append(&entries, true).unwrap();
+    store.prune(version).unwrap();
+}
+
+fn run_checkpoint(Recovered { storage, store, .. }: &Recovered) {
+    while storage.step_checkpoint(store).unwrap() != CheckpointProgress::Completed {}
+}
+
+fn page_out(Recovered { storage, store, .. }: &Recovered) {
+    store.set_memory_limit(RECORD_BYTES as u64);
+    storage.step_merge(store).unwrap();
+    assert!(store.get_memory_usage().resident_bytes < RECORD_BYTES as u64 / 100);
+}
+
+fn serve_piece(Recovered { storage, store, .. }: &Recovered) {
+    let request = TransferRequest::Segments { first_prefix: 0 };
+    storage.serve(store, &request).unwrap();
+}
+
+#[test]
+fn merges_of_keys_with_a_common_prefix_hold_one_segment_at_a_time() {
+    let operations: [fn(&Recovered); 3] = [page_out, run_checkpoint, serve_piece];
+    let peaks = operations.map(|operation| {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let identity = Identity {
+            cluster_id: Hash::ZERO,
+            partition: 0,
+            replica: 0,
+            partition_count: 1,
+            base: Header::from_genesis_root(Hash::ZERO),
+        };
+        write_base_snapshot(disk.clone(), identity.base, &[]).unwrap();
+        write_bootstrap_marker(disk.clone(), &identity).unwrap();
+        let replica = open_replica(disk.clone(), identity);
+        commit_keys(&replica);
+        let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
+        PEAK_BYTES.store(initial_bytes, Relaxed);
+        operation(&replica);
+        let peak_bytes = PEAK_BYTES.load(Relaxed) - initial_bytes;
+        let committed = replica.storage.get_committed();
+        drop(replica);
+        // The start verifies the files against the root.
+        assert_eq!(open_replica(disk, identity).committed, committed);
+        peak_bytes
+    });
+    assert!(peaks.iter().all(|&it| it < RECORD_BYTES / 2), "{peaks:?}");
+}
