@@ -434,6 +434,7 @@ impl Pipeline {
                 self.is_revision_outdated = true;
             }
             self.apply_alternatives();
+            (self.sessions).set_window_bytes(context.replicas.find_window_bytes());
             let parts = (&mut self.attempts, &mut self.placer);
             let content_errors = start_attempts(
                 (&self.sessions, &self.window),

@@ -168,9 +168,21 @@ impl Session {
 #[derive(Default)]
 pub(crate) struct Sessions {
     all: Vec<Session>,
+    /// The bytes of blocks in flight that the replicas' memory permits, once that is known.
+    window_bytes: Option<usize>,
 }
 
 impl Sessions {
+    pub(super) fn set_window_bytes(&mut self, byte_count: u64) {
+        self.window_bytes = usize::try_from(byte_count).ok();
+    }
+
+    /// Returns the limit on the bytes of several proposals. The replicas keep each one until its
+    /// height commits, whether it is executed or not.
+    pub(super) fn get_max_proposal_bytes(&self) -> usize {
+        MAX_LIVE_BYTES.min(self.window_bytes.unwrap_or(usize::MAX))
+    }
+
     pub(crate) fn iter(&self) -> std::slice::Iter<'_, Session> {
         self.all.iter()
     }
@@ -223,14 +235,17 @@ impl Sessions {
     pub(super) fn refuse_excess_proposal(&mut self, id: &SessionId) {
         let confirmed =
             (self.all.iter()).filter(|it| !it.is_final && it.unconfirmed_since.is_none());
-        if confirmed.map(Session::byte_count).sum::<usize>() <= MAX_LIVE_BYTES {
+        let limit = self.get_max_proposal_bytes();
+        if confirmed.clone().count() <= 1
+            || confirmed.map(Session::byte_count).sum::<usize>() <= limit
+        {
             return;
         }
         let mut refused = Vec::new();
         for session in self.all.iter_mut().filter(|it| !it.is_final) {
             if session.id == *id || refused.contains(&session.id.base_version) {
                 refused.push(session.version);
-                let (unit, limit) = ("block bytes".to_owned(), MAX_LIVE_BYTES);
+                let unit = "block bytes".to_owned();
                 session.content_error = Some(ApiError::Busy { unit, limit });
             }
         }
@@ -280,8 +295,12 @@ impl Sessions {
         } else if !is_final && peers().count() >= MAX_PROPOSALS {
             Some(("proposals", MAX_PROPOSALS))
         } else {
-            (peers().map(Session::byte_count).sum::<usize>() + byte_count > MAX_LIVE_BYTES)
-                .then_some(("block bytes", MAX_LIVE_BYTES))
+            let limit = match is_final || peers().next().is_none() {
+                true => MAX_LIVE_BYTES,
+                false => self.get_max_proposal_bytes(),
+            };
+            (peers().map(Session::byte_count).sum::<usize>() + byte_count > limit)
+                .then_some(("block bytes", limit))
         };
         if let Some((unit, limit)) = exceeded_limit {
             let unit = unit.to_owned();
@@ -399,6 +418,22 @@ mod tests {
             (sessions.all.last_mut().unwrap()).confirm_content(1, 64 << 20);
             // A resubmission does not restore the estimate.
             insert_proposal(&mut sessions, StateVersion::default(), (0, 177)).unwrap();
+        }
+    }
+
+    #[test]
+    fn proposals_beyond_the_window_of_the_replicas_are_refused_but_one_always_fits() {
+        for (window_bytes, expected_count) in [(0, 1), (3500, 3)] {
+            let (mut sessions, mut tip) = (Sessions::default(), StateVersion::default());
+            sessions.set_window_bytes(window_bytes);
+            let error = (0..8).find_map(|name| {
+                let result = insert_proposal(&mut sessions, tip, (name, 1000));
+                result.map(|version| tip = version).err()
+            });
+            assert!(matches!(error, Some(ApiError::Busy { .. })), "{error:?}");
+            assert_eq!(tip.height, expected_count);
+            sessions.finalize_version(tip).unwrap();
+            assert!(insert_proposal(&mut sessions, tip, (9, 1000)).is_ok());
         }
     }
 

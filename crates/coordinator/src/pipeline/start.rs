@@ -72,8 +72,10 @@ pub(super) fn start_attempts(
     let max_bytes = (options.pipeline_bytes as u64).min(context.replicas.find_window_bytes());
     // The versions whose children cannot start.
     let (mut unstarted, mut content_errors) = (Vec::new(), Vec::new());
-    for session in sessions.iter() {
+    let mut live_bytes = 0;
+    for (index, session) in sessions.iter().enumerate() {
         let id = session.id();
+        live_bytes += session.byte_count();
         if session.is_final() {
             (block_count, byte_count) = (block_count + 1, byte_count + count_max_bytes(session));
             slice_count += session.block().runs.len();
@@ -82,7 +84,10 @@ pub(super) fn start_attempts(
             continue;
         }
         let is_admitted = match session.is_final() {
-            false => has_proposal_room(session, sessions, attempts, context.now),
+            false => {
+                (index == 0 || live_bytes <= sessions.get_max_proposal_bytes())
+                    && has_proposal_room(session, sessions, attempts, context.now)
+            }
             true => {
                 block_count == 1
                     || (block_count <= options.pipeline_depth.min(window.block_count)
