@@ -167,7 +167,8 @@ pub(crate) struct SliceState {
     awaited_context: Option<Arc<SliceContext>>,
     /// `None` until then, and while a job has it.
     executor: Option<Box<SliceExecutor>>,
-    run_bytes: u32,
+    /// Holding it keeps the run in the store's count while the executor has its transactions.
+    run: Option<Arc<Verification>>,
     /// Inputs that the executor has not received yet.
     inputs: Vec<ExecutorInput>,
     /// `None` once the verdicts are an input.
@@ -332,7 +333,7 @@ impl Attempt {
             let executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
                 .with_declaration(declaration);
             (state.executor, state.verification) = (Some(Box::new(executor)), Some(run.clone()));
-            state.run_bytes = run.run_bytes;
+            state.run = Some(run.clone());
             state.advance_slice(slice, scope);
             has_started = true;
         }
@@ -504,7 +505,7 @@ impl Attempt {
             let body = Body::Summary {
                 slice,
                 summary,
-                run_bytes: state.run_bytes,
+                run_bytes: state.run.as_ref().map_or(0, |run| run.run_bytes),
             };
             scope.send_body(scope.get_coordinator(), body);
             scope.record_stage(Stage::Summarized);

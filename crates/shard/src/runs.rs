@@ -17,8 +17,7 @@ pub(crate) const UNORDERED_HEIGHT: u64 = u64::MAX;
 /// The height of a run, then the order of arrival.
 type Rank = (u64, u64);
 
-/// Runs by digest. A verdict depends on no state, so it is the only result that attempts share. An
-/// attempt keeps its run alive after eviction.
+/// Runs by digest. A verdict depends on no state, so it is the only result that attempts share.
 pub(crate) struct RunStore {
     runs: BTreeMap<Hash, (Rank, Arc<Verification>)>,
     digests: BTreeMap<Rank, Hash>,
@@ -68,7 +67,7 @@ impl RunStore {
         self.runs.insert(digest, (rank, run.clone()));
         self.digests.insert(rank, digest);
         self.unverified.insert(rank);
-        self.evict_runs();
+        self.evict_runs(digest);
         run
     }
 
@@ -81,7 +80,8 @@ impl RunStore {
 
     /// Evicts the oldest preloaded batches, and the runs of the height that is needed last. Within
     /// a height the oldest run goes first, because abandoned proposals precede the final block.
-    fn evict_runs(&mut self) {
+    /// A run that an attempt holds stays and counts, since evicting it would free nothing.
+    fn evict_runs(&mut self, inserted: Hash) {
         let boundary = (UNORDERED_HEIGHT, 0);
         while self.unordered_bytes > self.max_unordered_bytes
             && let Some((_, &digest)) = self.digests.range(boundary..).next()
@@ -89,11 +89,23 @@ impl RunStore {
             self.remove_run(&digest);
         }
         while self.ordered_bytes > MAX_ORDERED_BYTES
-            && let Some((&(height, _), _)) = self.digests.range(..boundary).next_back()
-            && let Some((_, &digest)) = self.digests.range((height, 0)..).next()
+            && let Some(digest) = self.select_ordered_run(inserted)
         {
             self.remove_run(&digest);
         }
+    }
+
+    /// Returns the oldest run without an attempt at the highest height that has one. The caller of
+    /// [`Self::insert_run`] holds the `inserted` one.
+    fn select_ordered_run(&self, inserted: Hash) -> Option<Hash> {
+        let is_unused = |(_, digest): &(&Rank, &Hash)| {
+            Arc::strong_count(&self.runs[*digest].1) <= 1 + usize::from(**digest == inserted)
+        };
+        let (&(height, _), _) = self
+            .digests
+            .range(..(UNORDERED_HEIGHT, 0))
+            .rfind(is_unused)?;
+        Some(*self.digests.range((height, 0)..).find(is_unused)?.1)
     }
 
     fn get_byte_count(&mut self, height: u64) -> &mut usize {
@@ -139,5 +151,29 @@ impl RunStore {
 
     pub(crate) fn unordered_bytes(&self) -> usize {
         self.unordered_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::{Run, encode_batch};
+
+    use super::*;
+
+    #[test]
+    fn runs_that_attempts_hold_count_against_the_limit() {
+        let run = Run::from_batch(encode_batch(&[[0]]).into()).unwrap();
+        let run = run.parse().unwrap();
+        let (mut store, mut held_runs, mut all_runs) = (RunStore::new(0), Vec::new(), Vec::new());
+        for index in 0..16 {
+            let mut verification = Verification::new(&run, 1);
+            Arc::get_mut(&mut verification).unwrap().byte_count = MAX_ORDERED_BYTES / 8;
+            let kept = store.insert_run(Hash([index; 32]), 1, verification);
+            all_runs.push(Arc::downgrade(&kept));
+            held_runs.extend((index < 6).then_some(kept));
+        }
+        let is_allocated = |&index: &usize| all_runs[index].strong_count() > 0;
+        assert!((0..16).filter(is_allocated).eq([0, 1, 2, 3, 4, 5, 14, 15]));
+        assert_eq!(store.ordered_bytes(), MAX_ORDERED_BYTES);
     }
 }
