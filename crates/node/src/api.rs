@@ -22,6 +22,7 @@ mod upload;
 use std::{sync::Arc, time::Duration};
 
 use kiroa_protocol::Machine;
+use kiroa_state_service::MemoryPool;
 pub(crate) use sequencer::Sequencer;
 pub(crate) use server::{ApiOptions, ApiServer};
 use tokio::sync::{Semaphore, oneshot};
@@ -44,6 +45,11 @@ pub(crate) trait Role: Machine {
     /// Adds the service, which refuses messages above `max_request_bytes`.
     fn add_service(routes: Routes, service: Service<Self>, max_request_bytes: usize) -> Routes;
 
+    /// Returns the pool from which large responses are reserved.
+    fn get_memory_pool(&self) -> MemoryPool {
+        MemoryPool::new(u64::MAX)
+    }
+
     /// Spawns the tasks that keep the service's health and committed height current.
     fn spawn_watchers(_service: Service<Self>, _reporter: HealthReporter) {}
 }
@@ -59,6 +65,7 @@ pub(crate) struct Service<M: Machine> {
     block_buffers: MessageBudget,
     /// For the content of the unary commands that the machine has not answered.
     command_budget: MessageBudget,
+    memory_pool: MemoryPool,
     fragment_cache: Arc<FragmentCache>,
 }
 
@@ -72,6 +79,7 @@ impl<M: Machine> Clone for Service<M> {
             byte_permits: self.byte_permits.clone(),
             block_buffers: self.block_buffers.clone(),
             command_budget: self.command_budget.clone(),
+            memory_pool: self.memory_pool.clone(),
             fragment_cache: self.fragment_cache.clone(),
         }
     }
@@ -82,6 +90,7 @@ impl<M: Machine> Service<M> {
         driver: Arc<Driver<M>>,
         history_id: kiroa_types::HistoryId,
         query_timeout: Duration,
+        memory_pool: MemoryPool,
     ) -> Self {
         Self {
             history_id,
@@ -91,7 +100,8 @@ impl<M: Machine> Service<M> {
             byte_permits: Semaphore::new(MAX_PENDING_BYTES).into(),
             block_buffers: MessageBudget::default(),
             command_budget: MessageBudget::default(),
-            fragment_cache: Arc::default(),
+            fragment_cache: FragmentCache::new(memory_pool.clone()).into(),
+            memory_pool,
         }
     }
 

@@ -403,6 +403,7 @@ impl Node {
         launch: Launch<'_>,
         machine: M,
     ) -> Result<Arc<Driver<M>>, NodeError> {
+        let memory_pool = machine.get_memory_pool();
         let endpoint = Endpoint::new(
             launch.node,
             machine,
@@ -418,6 +419,7 @@ impl Node {
             admin_runtime: self.api_runtime.handle.clone(),
             query_runtime: self.query_runtime.handle.clone(),
             query_timeout: launch.settings.coordinator.request_timeout,
+            memory_pool,
             is_fault_control_enabled: launch.options.is_fault_control_enabled,
         };
         let server = Arc::new(ApiServer::new(driver.clone(), options));

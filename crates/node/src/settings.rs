@@ -203,6 +203,7 @@ impl Settings {
         };
         let budget = MemoryBudget::new(total_bytes, self.replica.retained_version_bytes);
         self.replica.retained_version_bytes = budget.version_bytes;
+        self.replica.pool_bytes = budget.pool_bytes;
         self.replica.pending_block_bytes = budget.pending_bytes;
         self.replica.storage.memory_bytes = budget.store_bytes;
         total_bytes

@@ -21,13 +21,12 @@ use kiroa_types::{BuildId, Hash, Header, StateVersion, SubtreeRoot, limits::MAX_
 use crate::{
     error::{ReplicaError, Result},
     headers::Headers,
+    memory_pool::{Consumer, MemoryPool, Reservation},
     output::BlockOutput,
 };
 
 /// Versions are staged at most this far above the watermark.
 pub(crate) const MAX_STAGED_DEPTH: usize = 2 * MAX_LIVE_SESSIONS;
-/// No child is staged on a branch whose versions above the watermark have this many bytes.
-const MAX_BRANCH_BYTES: u64 = 1 << 30;
 
 /// Returns the range of all versions at `height`.
 pub(crate) fn span_height(height: u64) -> RangeInclusive<StateVersion> {
@@ -45,6 +44,7 @@ pub(crate) struct StagedVersion {
     staging_id: u64,
     /// The sum of the sizes of this version and its ancestors, since the state was loaded.
     lineage_bytes: u64,
+    _reservation: Reservation,
     outcome: Option<Outcome>,
     /// Whether it is an ancestor of the current epoch's `start` or of a committed version.
     is_adopted: bool,
@@ -106,6 +106,7 @@ pub(crate) struct Chain {
     /// The `lineage_bytes` of the watermark.
     committed_bytes: u64,
     next_staging_id: u64,
+    pool: MemoryPool,
 }
 
 impl Chain {
@@ -114,6 +115,7 @@ impl Chain {
         store: Arc<Store>,
         headers: Headers,
         uncommitted: &[UncommittedBlock],
+        pool: MemoryPool,
     ) -> Self {
         let mut chain = Self {
             store,
@@ -124,6 +126,7 @@ impl Chain {
             versions_with_new_builds: Vec::new(),
             committed_bytes: 0,
             next_staging_id: 0,
+            pool,
         };
         for UncommittedBlock {
             record,
@@ -268,16 +271,14 @@ impl Chain {
             .min(self.headers.last_known_height())
     }
 
-    /// Returns how many consecutive descendants of `base` may be staged now. The limit in bytes
-    /// does not apply to a `start`, which commits only after all of it is staged.
+    /// Returns how many consecutive descendants of `base` may be staged now. Without room in the pool
+    /// that is one child of the watermark, or a `start`, which commits only after all of it is staged.
     pub(crate) fn count_free_depth(&self, base: StateVersion, is_start: bool) -> usize {
-        let branch_bytes = match self.versions.get(&base) {
-            Some(staged) if staged.is_confirmed => staged.lineage_bytes - self.committed_bytes,
-            None if base == self.get_watermark() => 0,
-            _ => return 0,
-        };
-        if branch_bytes >= MAX_BRANCH_BYTES && !is_start {
+        if !self.contains_version(base) || self.is_unconfirmed(base) {
             return 0;
+        }
+        if self.pool.count_available_bytes() == 0 && !is_start {
+            return usize::from(base == self.get_watermark());
         }
         MAX_STAGED_DEPTH.saturating_sub((base.height - self.get_watermark().height) as usize)
     }
@@ -366,6 +367,7 @@ impl Chain {
             output,
             staging_id: self.next_staging_id,
             lineage_bytes: base_bytes + byte_count,
+            _reservation: self.pool.reserve_bytes(Consumer::Versions, byte_count),
             outcome: None,
             is_adopted: false,
             is_confirmed: true,
@@ -614,7 +616,8 @@ mod tests {
     #[test]
     fn branch_is_bounded_in_bytes_until_it_commits_but_a_start_is_not() {
         let mut chain = create_chain();
-        let first = stage_child(&mut chain, create_version(0), 0, MAX_BRANCH_BYTES - 1);
+        let capacity_bytes = chain.pool.capacity_bytes();
+        let first = stage_child(&mut chain, create_version(0), 0, capacity_bytes - 1);
         assert_eq!(chain.count_free_depth(first, false), MAX_STAGED_DEPTH - 1);
         let second = stage_child(&mut chain, first, 0, 1);
         assert_eq!(chain.count_free_depth(second, false), 0);

@@ -5,47 +5,58 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use kiroa_protocol::Tag;
 use kiroa_types::{StateVersion, limits::MAX_LIVE_SESSIONS};
 
-use crate::{chain::span_height, contributions::CompleteOutput};
+use crate::{
+    chain::span_height,
+    contributions::{CompleteOutput, MEMORY_PER_OUTPUT_BYTE},
+    memory_pool::{Consumer, MemoryPool, Reservation},
+};
 
-/// The bound is twice the largest output if that is more.
-const MAX_COLLECTED_BYTES: usize = 1 << 30;
 const MAX_COLLECTED_OUTPUTS: usize = 3 * MAX_LIVE_SESSIONS;
 
 struct Entry {
     tag: Tag,
-    byte_count: usize,
+    _reservation: Reservation,
     /// `None` while a job has it.
     output: Option<CompleteOutput>,
 }
 
 /// The outputs in height order. Those of one version are in order of arrival.
-#[derive(Default)]
 pub(crate) struct CollectedOutputs {
     by_version: BTreeMap<StateVersion, Vec<Entry>>,
     output_count: usize,
-    byte_count: usize,
+    pool: MemoryPool,
 }
 
 impl CollectedOutputs {
+    pub(crate) fn new(pool: MemoryPool) -> Self {
+        Self {
+            by_version: BTreeMap::new(),
+            output_count: 0,
+            pool,
+        }
+    }
+
     pub(crate) fn output_count(&self) -> usize {
         self.output_count
     }
 
-    /// Evicts the lowest heights at a limit: those are committed, so a peer can supply them.
+    /// Evicts the lowest heights at the limit in number: those are committed, so a peer can supply them.
     pub(crate) fn insert_output(&mut self, output: CompleteOutput) {
-        let (tag, byte_count) = (output.tag, output.byte_count);
+        let (tag, byte_count) = (
+            output.tag,
+            MEMORY_PER_OUTPUT_BYTE * output.byte_count as u64,
+        );
         self.output_count += 1;
-        self.byte_count += byte_count;
         let entries = self
             .by_version
             .entry(tag.session.derive_version())
             .or_default();
         entries.push(Entry {
             tag,
-            byte_count,
+            _reservation: self.pool.reserve_bytes(Consumer::Outputs, byte_count),
             output: Some(output),
         });
-        while self.is_above_limit() {
+        while self.output_count > MAX_COLLECTED_OUTPUTS {
             let (_, entries) = self
                 .by_version
                 .pop_first()
@@ -54,16 +65,21 @@ impl CollectedOutputs {
         }
     }
 
-    fn is_above_limit(&self) -> bool {
-        let mut entries = self.by_version.values().flatten();
-        self.output_count > MAX_COLLECTED_OUTPUTS
-            || (self.byte_count > MAX_COLLECTED_BYTES
-                && entries.all(|entry| self.byte_count > 2 * entry.byte_count))
+    /// Evicts the lowest outputs above `kept_height` while the pool is above its capacity. It keeps
+    /// those above `committed_height`, which no peer can supply and the leader's window bounds.
+    pub(crate) fn evict_outputs(&mut self, kept_height: u64, committed_height: u64) {
+        let start = *span_height(kept_height.saturating_add(1)).start();
+        while self.pool.count_reserved_bytes() > self.pool.capacity_bytes()
+            && let Some((&version, _)) = self.by_version.range(start..).next()
+            && version.height <= committed_height
+        {
+            let entries = self.by_version.remove(&version).unwrap_or_default();
+            self.subtract_entries(entries);
+        }
     }
 
     fn subtract_entries(&mut self, entries: Vec<Entry>) {
         self.output_count -= entries.len();
-        self.byte_count -= entries.iter().map(|entry| entry.byte_count).sum::<usize>();
     }
 
     pub(crate) fn contains_output(&self, version: StateVersion, tag: &Tag) -> bool {
@@ -152,43 +168,36 @@ impl CollectedOutputs {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{create_complete_output, create_version};
+    use crate::testing::{create_complete_output, create_pool, create_version};
 
     #[test]
-    fn limit_in_bytes_evicts_the_lowest_height() {
-        let mut collected = CollectedOutputs::default();
-        for height in [2, 1, 3] {
-            let byte_count = MAX_COLLECTED_BYTES / 2;
+    fn committed_outputs_yield_to_other_consumers_from_the_lowest_height_on() {
+        let pool = MemoryPool::new(50 * MEMORY_PER_OUTPUT_BYTE);
+        let mut collected = CollectedOutputs::new(pool.clone());
+        for height in 1..=6 {
             collected.insert_output(CompleteOutput {
-                byte_count,
+                byte_count: 10,
                 ..create_complete_output(height)
             });
         }
-        assert!(
-            collected
-                .iter_versions(0..=9)
-                .map(|(version, _)| version.height)
-                .eq([2, 3])
+        let mut list_kept_heights = || {
+            collected.evict_outputs(1, 4);
+            Vec::from_iter(collected.iter_versions(0..=9).map(|it| it.0.height))
+        };
+        assert_eq!(list_kept_heights(), [1, 3, 4, 5, 6]);
+        let versions = pool.reserve_bytes(Consumer::Versions, pool.capacity_bytes());
+        assert_eq!(list_kept_heights(), [1, 5, 6]);
+        drop(versions);
+        collected.remove_through(6);
+        assert_eq!(
+            (collected.output_count, pool.count_reserved_bytes()),
+            (0, 0)
         );
-        collected.remove_through(3);
-        assert_eq!((collected.output_count, collected.byte_count), (0, 0));
-    }
-
-    #[test]
-    fn output_above_the_limit_in_bytes_stays_beside_a_later_one() {
-        let mut collected = CollectedOutputs::default();
-        for (height, byte_count) in [(1, 2 * MAX_COLLECTED_BYTES), (2, 1)] {
-            collected.insert_output(CompleteOutput {
-                byte_count,
-                ..create_complete_output(height)
-            });
-        }
-        assert_eq!(collected.output_count, 2);
     }
 
     #[test]
     fn job_that_outlives_its_entry_does_not_remove_a_later_one() {
-        let (mut collected, version) = (CollectedOutputs::default(), create_version(1));
+        let (mut collected, version) = (CollectedOutputs::new(create_pool()), create_version(1));
         collected.insert_output(create_complete_output(1));
         let tag = collected.take_output(version).unwrap().tag;
         assert!(collected.take_output(version).is_none());

@@ -9,11 +9,14 @@ use kiroa_protocol::{
 use kiroa_trie::{EarlyUpdates, GroupedUpdates};
 use kiroa_types::{BuildId, Hash, KeyList, Partitioning, limits::MAX_OUTPUT_BYTES};
 
-use crate::error::{ReplicaError, Result};
+use crate::{
+    error::{ReplicaError, Result},
+    memory_pool::{Consumer, MemoryPool, Reservation},
+};
 
-/// Bound on the bytes of all contributions. The lowest attempt has its own bound.
-const MAX_CONTRIBUTION_BYTES: usize = 1 << 30;
-/// Bound on the bytes of the lowest attempt: the read keys and the output of the largest block.
+/// An output is held as received and also grouped, where an update takes up to twice as much.
+pub(crate) const MEMORY_PER_OUTPUT_BYTE: u64 = 2;
+/// Bound on the bytes of the lowest attempt, which the pool does not limit: the read keys and the output of the largest block.
 const MAX_ATTEMPT_BYTES: usize = 2 * MAX_OUTPUT_BYTES;
 
 /// All contributions of one attempt, in slice order.
@@ -93,10 +96,10 @@ impl AttemptContributions {
 pub(crate) struct Contributions {
     partitioning: Partitioning,
     has_receipts: bool,
-    max_bytes: usize,
     /// In height order.
     by_tag: BTreeMap<Tag, AttemptContributions>,
-    byte_count: usize,
+    pool: MemoryPool,
+    reservation: Reservation,
 }
 
 /// Joins the receipt runs, or returns `None` unless they cover `receipt_count` bytes exactly once.
@@ -118,18 +121,19 @@ fn assemble_receipts<'a>(
 }
 
 impl Contributions {
-    pub(crate) fn new(partitioning: Partitioning, partition: u16) -> Self {
+    pub(crate) fn new(partitioning: Partitioning, partition: u16, pool: &MemoryPool) -> Self {
         Self {
             partitioning,
             has_receipts: partition == RECEIPT_PARTITION,
-            max_bytes: MAX_CONTRIBUTION_BYTES,
             by_tag: BTreeMap::new(),
-            byte_count: 0,
+            pool: pool.clone(),
+            reservation: pool.reserve_bytes(Consumer::Contributions, 0),
         }
     }
 
-    pub(crate) fn byte_count(&self) -> usize {
-        self.byte_count
+    fn update_reservation(&mut self) {
+        let byte_count: usize = self.by_tag.values().map(|it| it.byte_count).sum();
+        (self.reservation).set_bytes(MEMORY_PER_OUTPUT_BYTE * byte_count as u64);
     }
 
     pub(crate) fn is_complete(&self, tag: &Tag) -> bool {
@@ -147,9 +151,8 @@ impl Contributions {
 
     /// Drops the contributions of the attempts that `is_retained` rejects.
     pub(crate) fn retain_attempts(&mut self, mut is_retained: impl FnMut(&Tag) -> bool) {
-        for (_, attempt) in self.by_tag.extract_if(.., |tag, _| !is_retained(tag)) {
-            self.byte_count -= attempt.byte_count;
-        }
+        self.by_tag.retain(|tag, _| is_retained(tag));
+        self.update_reservation();
     }
 
     /// Drops the contributions of `tag`, so that they can be collected again.
@@ -161,7 +164,6 @@ impl Contributions {
                 .values()
                 .chain(stored_keys.values().map(|(_, keys)| keys));
             let byte_count = lists.map(|keys| keys.as_bytes().len()).sum();
-            self.byte_count -= attempt.byte_count - byte_count;
             *attempt = AttemptContributions {
                 read_keys,
                 stored_keys,
@@ -169,6 +171,7 @@ impl Contributions {
                 ..Default::default()
             };
         }
+        self.update_reservation();
     }
 
     /// Returns the entry of `tag` with `byte_count` more bytes, unless that exceeds the limit.
@@ -176,15 +179,15 @@ impl Contributions {
         let is_lowest = (self.by_tag.keys().next())
             .is_none_or(|lowest| tag.session.height <= lowest.session.height);
         let attempt = self.by_tag.entry(tag).or_default();
-        let (used_bytes, max_bytes) = if is_lowest {
-            (attempt.byte_count, MAX_ATTEMPT_BYTES)
-        } else {
-            (self.byte_count, self.max_bytes)
+        let memory_bytes = MEMORY_PER_OUTPUT_BYTE * byte_count as u64;
+        let has_room = match is_lowest {
+            true => attempt.byte_count + byte_count <= MAX_ATTEMPT_BYTES,
+            false => memory_bytes <= self.pool.count_available_bytes(),
         };
-        if used_bytes + byte_count > max_bytes {
+        if !has_room {
             return None;
         }
-        self.byte_count += byte_count;
+        (self.reservation).set_bytes(self.reservation.byte_count() + memory_bytes);
         attempt.byte_count += byte_count;
         Some(attempt)
     }
@@ -310,7 +313,7 @@ mod tests {
     use kiroa_types::UpdateListBuilder;
 
     use super::*;
-    use crate::testing::create_live_attempt;
+    use crate::testing::{create_live_attempt, create_pool};
 
     /// Returns a contribution with one credit and no receipts.
     fn create_contribution(slice: u16) -> Contribution {
@@ -326,8 +329,9 @@ mod tests {
 
     #[test]
     fn limit_in_bytes_drops_later_attempts_but_never_starves_the_lowest() {
-        let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
-        contributions.max_bytes = 2 * create_contribution(0).updates.as_bytes().len();
+        let byte_count = 2 * create_contribution(0).updates.as_bytes().len() as u64;
+        let pool = MemoryPool::new(MEMORY_PER_OUTPUT_BYTE * byte_count);
+        let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1, &pool);
         let [lowest, second, third] = [1, 2, 3].map(create_live_attempt);
         for (live, slice) in [
             (second, 0),
@@ -346,7 +350,7 @@ mod tests {
             contributions.insert_contribution(&third, &create_contribution(1).pack(None));
         assert!(matches!(insertion, Ok(Insertion::Complete(output)) if output.updates.len() == 2));
         contributions.retain_attempts(|_| false);
-        assert_eq!(contributions.byte_count, 0);
+        assert_eq!(pool.count_reserved_bytes(), 0);
     }
 
     #[test]
@@ -361,7 +365,8 @@ mod tests {
             (&[Remainder, Early], Ok(Some(3))),
             (&[Remainder, Whole], Err(())),
         ] {
-            let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+            let mut contributions =
+                Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
             let live = create_live_attempt(1);
             let create_part = |&part| Contribution {
                 part,
@@ -391,7 +396,8 @@ mod tests {
             (&[Whole, Whole, Whole, Early], Some(3)),
             (&[Early, Remainder, Early, Early], None),
         ] {
-            let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+            let mut contributions =
+                Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
             let live = LiveAttempt {
                 slice_count: 4,
                 ..create_live_attempt(1)
@@ -427,7 +433,8 @@ mod tests {
 
     #[test]
     fn lowest_attempt_has_room_for_the_largest_block() {
-        let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+        let mut contributions =
+            Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
         let [lowest, next] = [1, 2].map(|height| create_live_attempt(height).get_tag());
         let is_reserved = [lowest, lowest, next]
             .map(|tag| contributions.reserve_bytes(tag, MAX_OUTPUT_BYTES).is_some());
@@ -436,7 +443,8 @@ mod tests {
 
     #[test]
     fn contribution_that_refers_to_a_read_before_a_restart_is_not_invalid() {
-        let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+        let mut contributions =
+            Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
         let (live, keys) = (
             create_live_attempt(1),
             KeyList::from_keys(&[Hash([0xff; 32])]),
@@ -451,7 +459,8 @@ mod tests {
 
     #[test]
     fn receipts_outside_the_receipt_partition_are_invalid() {
-        let mut contributions = Contributions::new(Partitioning::new(2).unwrap(), 1);
+        let mut contributions =
+            Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
         let (live, mut contribution) = (create_live_attempt(1), create_contribution(0));
         contribution.receipts.push((0, vec![0].into()));
         assert!(matches!(

@@ -5,19 +5,35 @@ use std::collections::VecDeque;
 use kiroa_storage::BlockRecord;
 use kiroa_types::StateVersion;
 
-use crate::output::count_record_bytes;
+use crate::{
+    memory_pool::{Consumer, MemoryPool, Reservation},
+    output::count_record_bytes,
+};
 
 /// No request is sent while this many records, or this many of their bytes, wait to be staged.
 pub(crate) const MAX_QUEUED_RECORDS: usize = 1024;
-pub(crate) const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MAX_QUEUED_BYTES: u64 = 64 << 20;
 
-#[derive(Default)]
 pub(crate) struct FetchedRecords {
     records: VecDeque<BlockRecord>,
-    byte_count: usize,
+    max_bytes: u64,
+    reservation: Reservation,
 }
 
 impl FetchedRecords {
+    /// The records get up to a quarter of `pool`, whatever else is reserved: commits may need them.
+    pub(crate) fn new(pool: &MemoryPool) -> Self {
+        Self {
+            records: VecDeque::new(),
+            max_bytes: (pool.capacity_bytes() / 4).clamp(1, MAX_QUEUED_BYTES),
+            reservation: pool.reserve_bytes(Consumer::Records, 0),
+        }
+    }
+
+    pub(crate) fn max_bytes(&self) -> u64 {
+        self.max_bytes
+    }
+
     pub(crate) fn iter_records(&self) -> impl Iterator<Item = &BlockRecord> {
         self.records.iter()
     }
@@ -33,7 +49,7 @@ impl FetchedRecords {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.records.len() >= MAX_QUEUED_RECORDS || self.byte_count >= MAX_QUEUED_BYTES
+        self.records.len() >= MAX_QUEUED_RECORDS || self.reservation.byte_count() >= self.max_bytes
     }
 
     /// Appends the consecutive `records`. They replace the queued ones unless they continue them.
@@ -44,7 +60,8 @@ impl FetchedRecords {
         {
             self.clear_records();
         }
-        self.byte_count += records.iter().map(count_record_bytes).sum::<usize>();
+        let byte_count: usize = records.iter().map(count_record_bytes).sum();
+        (self.reservation).set_bytes(self.reservation.byte_count() + byte_count as u64);
         self.records.extend(records);
     }
 
@@ -52,15 +69,13 @@ impl FetchedRecords {
         let count = self
             .records
             .partition_point(|record| record.version.height <= height);
-        self.byte_count -= self
-            .records
-            .drain(..count)
-            .map(|record| count_record_bytes(&record))
-            .sum::<usize>();
+        let removed = self.records.drain(..count);
+        let byte_count: usize = removed.map(|record| count_record_bytes(&record)).sum();
+        (self.reservation).set_bytes(self.reservation.byte_count() - byte_count as u64);
     }
 
     pub(crate) fn clear_records(&mut self) {
-        *self = Self::default();
+        self.remove_through(u64::MAX);
     }
 }
 
@@ -71,7 +86,7 @@ mod tests {
 
     #[test]
     fn records_stay_consecutive_and_their_bytes_are_counted() {
-        let mut fetched = FetchedRecords::default();
+        let mut fetched = FetchedRecords::new(&MemoryPool::new(4 << 20));
         fetched.push_records(vec![create_record(1), create_record(2)]);
         fetched.push_records(vec![create_record(3)]);
         fetched.remove_through(1);
@@ -79,7 +94,7 @@ mod tests {
             [1, 2, 3].map(|height| fetched.contains_version(create_version(height))),
             [false, true, true]
         );
-        let write_set = vec![0; MAX_QUEUED_BYTES].into();
+        let write_set = vec![0; 1 << 20].into();
         fetched.push_records(vec![BlockRecord {
             write_set,
             ..create_record(5)

@@ -14,6 +14,7 @@ use crate::{
     contributions::{Contributions, Insertion},
     disk_reads::DiskReadResult,
     error::Result,
+    memory_pool::{Consumer, MemoryPool, Reservation},
     opening::{OpenInput, Subscriptions},
     reads::{Read, ReadAction, ReadResult, Reads},
     slot::StateSlot,
@@ -45,17 +46,20 @@ pub(crate) struct Intake {
     contributions: Contributions,
     /// The keys of preloaded batches, until an attempt takes them. They are a function of no state.
     stored_keys: DigestCache<KeyList>,
+    key_reservation: Reservation,
     reads: Reads,
     subscriptions: Subscriptions,
     actions: Vec<IntakeAction>,
 }
 
 impl Intake {
-    pub(crate) fn new(partitioning: Partitioning, partition: u16) -> Self {
+    pub(crate) fn new(partitioning: Partitioning, partition: u16, pool: &MemoryPool) -> Self {
+        let max_key_bytes = MAX_STORED_KEY_BYTES.min(pool.capacity_bytes() as usize / 4);
         Self {
             attempts: Attempts::default(),
-            contributions: Contributions::new(partitioning, partition),
-            stored_keys: DigestCache::new(MAX_STORED_KEY_BYTES),
+            contributions: Contributions::new(partitioning, partition, pool),
+            stored_keys: DigestCache::new(max_key_bytes),
+            key_reservation: pool.reserve_bytes(Consumer::Contributions, 0),
             reads: Reads::default(),
             subscriptions: Subscriptions::default(),
             actions: Vec::new(),
@@ -66,12 +70,6 @@ impl Intake {
         &self.attempts
     }
 
-    /// Returns the approximate memory of the uncommitted blocks. Each is held as received, and also
-    /// grouped or staged, which takes up to twice as much.
-    pub(crate) fn estimate_pending_bytes(&self) -> u64 {
-        (3 * self.contributions.byte_count() + self.stored_keys.byte_count()) as u64
-    }
-
     pub(crate) fn drain_actions(&mut self) -> impl Iterator<Item = IntakeAction> {
         (self.reads.drain_actions().map(IntakeAction::Read)).chain(self.actions.drain(..))
     }
@@ -80,6 +78,8 @@ impl Intake {
     pub(crate) fn store_keys(&mut self, keys: KeyList) {
         let (digest, byte_count) = (keys.get_digest(), keys.as_bytes().len());
         self.stored_keys.insert_value(digest, keys, byte_count);
+        self.key_reservation
+            .set_bytes(self.stored_keys.byte_count() as u64);
     }
 
     /// Handles a shard's message, whose body only the fence can expose. Fails if it differs from
@@ -108,7 +108,10 @@ impl Intake {
                 },
             )) => {
                 let tag = live.get_tag();
-                let keys = (self.stored_keys.take_value(&digest))
+                let keys = self.stored_keys.take_value(&digest);
+                self.key_reservation
+                    .set_bytes(self.stored_keys.byte_count() as u64);
+                let keys = keys
                     .filter(|keys| {
                         self.contributions
                             .insert_stored_keys(tag, id.slice, digest, keys)

@@ -10,9 +10,10 @@
 //!
 //! | modules | job |
 //! |---|---|
+//! | `memory_pool` | the account of the memory beside the store |
 //! | `epochs`, `lease`, `attempts`, `contributions` | what the coordinator and the shards have said |
 //! | `output`, `headers`, `chain` | the committed headers and the tree of versions above them |
-//! | `opening`, `store_retry` | reading cold keys early; repeating the work that a file failed |
+//! | `opening`, `store_excess`, `store_retry` | reading cold keys early; the store above its limit; repeating the work that a file failed |
 //! | `collected`, `fetched`, `staging`, `hashing`, `log`, `replay` | a block's way from its inputs to the disk |
 //! | `pruning`, `checkpoints`, `merges`, `scrubber`, `segment_repair`, `maintenance` | the work that no block waits for |
 //! | `survey`, `stop`, `read_failure` | decisions that depend on the peers and need no coordinator |
@@ -43,6 +44,7 @@ mod intake;
 mod lease;
 mod log;
 mod maintenance;
+mod memory_pool;
 mod merges;
 mod opening;
 mod options;
@@ -65,6 +67,7 @@ mod startup;
 mod state;
 mod status;
 mod stop;
+mod store_excess;
 mod store_metrics;
 mod store_retry;
 mod survey;
@@ -72,6 +75,7 @@ mod survey;
 mod testing;
 
 pub use error::ReplicaError;
+pub use memory_pool::{Consumer, MemoryPool, Reservation};
 pub use options::ReplicaOptions;
 pub use queries::{ReplicaRequest, ReplicaResponse};
 pub use recovery_request::{DurableBlock, Installation, RecoveryRequest, ReplicaEvidence};

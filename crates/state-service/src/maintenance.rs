@@ -84,15 +84,8 @@ impl Maintenance {
             || self.segment_repair.is_running()
     }
 
-    /// Returns whether staging must wait for a merge, because changes arrive faster than they leave
-    /// the memory. A quarter above the limit is tolerated, so that no block waits for a routine merge.
-    pub(crate) fn is_memory_exhausted(&self, store: &Store) -> bool {
-        let limit_bytes = self.options.storage.memory_bytes;
-        self.merges.is_running() && {
-            let usage = store.get_memory_usage();
-            usage.resident_bytes + usage.index_bytes + usage.overlay_bytes
-                > limit_bytes.saturating_add(limit_bytes / 4)
-        }
+    pub(crate) fn is_merging(&self) -> bool {
+        self.merges.is_running()
     }
 
     /// Returns whether a damaged segment cannot be repaired at the committed version.

@@ -12,9 +12,13 @@ use kiroa_protocol::Timestamp;
 use kiroa_trie::{Store, StoreError};
 use kiroa_types::{Key, KeyList, NodeId};
 
-/// Bound on the input bytes of the running jobs. Later inputs are dropped: the disk is saturated, and
+use crate::memory_pool::{Consumer, MemoryPool, Reservation};
+
+/// Bound on the input bytes of the running jobs, if an eighth of the pool is more. Later inputs are dropped: the disk is saturated, and
 /// their buckets would evict those of the blocks before them.
 const MAX_PENDING_BYTES: usize = 32 << 20;
+/// An input is held as received, and also sorted or decoded.
+const MEMORY_PER_INPUT_BYTE: u64 = 2;
 /// Time after which a shard that sends outputs but no keys is asked for them again.
 const SUBSCRIPTION_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -120,16 +124,32 @@ impl OpenResult {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Opening {
     /// The height and the input of each running job. Every host and attempt of a slice sends the
     /// same keys.
     inputs: BTreeSet<(u64, Bytes)>,
     pending_bytes: usize,
+    max_bytes: usize,
+    reservation: Reservation,
     dropped_key_count: u64,
 }
 
 impl Opening {
+    pub(crate) fn new(pool: &MemoryPool) -> Self {
+        Self {
+            inputs: BTreeSet::new(),
+            pending_bytes: 0,
+            max_bytes: MAX_PENDING_BYTES.min(pool.capacity_bytes() as usize / 8),
+            reservation: pool.reserve_bytes(Consumer::OpenKeys, 0),
+            dropped_key_count: 0,
+        }
+    }
+
+    fn set_pending_bytes(&mut self, byte_count: usize) {
+        self.pending_bytes = byte_count;
+        (self.reservation).set_bytes(MEMORY_PER_INPUT_BYTE * byte_count as u64);
+    }
+
     pub(crate) fn dropped_key_count(&self) -> u64 {
         self.dropped_key_count
     }
@@ -137,7 +157,7 @@ impl Opening {
     /// Returns the job that opens `input` for the block at `height`, unless an equal one or too many
     /// are pending.
     pub(crate) fn start_job(&mut self, height: u64, input: OpenInput) -> Option<OpenJob> {
-        if self.pending_bytes >= MAX_PENDING_BYTES {
+        if self.pending_bytes >= self.max_bytes {
             if let OpenInput::Keys(cursor) = input {
                 self.dropped_key_count += cursor.keys.len() as u64;
             }
@@ -147,7 +167,7 @@ impl Opening {
         if !self.inputs.insert((height, bytes.clone())) {
             return None;
         }
-        self.pending_bytes += bytes.len();
+        self.set_pending_bytes(self.pending_bytes + bytes.len());
         Some(OpenJob { height, input })
     }
 
@@ -161,7 +181,7 @@ impl Opening {
             return (result, Some(job));
         }
         let bytes = job.input.get_bytes();
-        self.pending_bytes -= bytes.len();
+        self.set_pending_bytes(self.pending_bytes - bytes.len());
         let was_pending = self.inputs.remove(&(job.height, bytes.clone()));
         assert!(was_pending, "a job is pending until it finishes");
         (result, None)
@@ -207,8 +227,8 @@ mod tests {
 
     #[test]
     fn only_the_jobs_of_uncommitted_heights_delay_staging_and_their_keys_are_bounded() {
-        let (mut opening, chain) = (Opening::default(), create_chain());
-        let key_count = MAX_PENDING_BYTES / 32 / 4;
+        let (mut opening, chain) = (Opening::new(&MemoryPool::new(8 << 20)), create_chain());
+        let key_count = (1 << 20) / 32 / 4;
         let create_input =
             |byte| OpenInput::from_keys(KeyList::from_keys(&vec![Hash([byte; 32]); key_count]));
         let jobs = [(3, 0), (5, 0), (5, 1), (7, 0)]

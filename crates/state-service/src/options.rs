@@ -14,6 +14,8 @@ pub struct ReplicaOptions {
     pub retained_version_bytes: u64,
     /// The memory for uncommitted blocks. A leader starts no more of them, but always one.
     pub pending_block_bytes: u64,
+    /// The capacity of the replica's [`MemoryPool`](crate::MemoryPool).
+    pub pool_bytes: u64,
     /// Time for which a committed header waits to share a block's fsync before it gets its own.
     pub watermark_flush_delay: Duration,
     /// Time between checkpoint steps while no final block is in progress.
@@ -42,6 +44,7 @@ impl Default for ReplicaOptions {
             retained_version_count: 64,
             retained_version_bytes: 512 << 20,
             pending_block_bytes: u64::MAX,
+            pool_bytes: 2 << 30,
             watermark_flush_delay: Duration::from_millis(20),
             checkpoint_step_interval: Duration::from_millis(100),
             checkpoint_bytes_per_log_byte: 2,

@@ -8,7 +8,7 @@ use kiroa_types::SubtreeRoot;
 use crate::{
     chain::{Chain, check_peer_root},
     error::Result,
-    fetched::{FetchedRecords, MAX_QUEUED_BYTES, MAX_QUEUED_RECORDS},
+    fetched::{FetchedRecords, MAX_QUEUED_RECORDS},
     output::count_record_bytes,
 };
 
@@ -16,6 +16,15 @@ use crate::{
 /// the delay of other replicas on the disk. Small blocks need the second bound: a replay must sync
 /// less often than the commits that it has to overtake.
 const MIN_APPEND_BLOCKS: usize = 8;
+
+/// Parsing expands a write set about sevenfold.
+const MEMORY_PER_REPLAYED_BYTE: usize = 7;
+
+/// Returns the memory that a replay of `blocks` takes beside their records.
+pub(crate) fn estimate_replay_bytes(blocks: &ReplayedBlocks) -> u64 {
+    let byte_count: usize = blocks.iter().map(|it| it.0.write_set.len()).sum();
+    (MEMORY_PER_REPLAYED_BYTE * byte_count) as u64
+}
 
 /// Consecutive committed blocks with a peer's roots; never empty.
 pub(crate) type ReplayedBlocks = Vec<(BlockRecord, CommittedHeader)>;
@@ -35,7 +44,7 @@ pub(crate) fn iter_replayable<'a>(
             header,
             subtree_root: peer_root.filter(|&root| root != SubtreeRoot::UNKNOWN)?,
         };
-        (byte_count <= MAX_QUEUED_BYTES / 2).then_some((record, header))
+        (byte_count as u64 <= fetched.max_bytes() / 2).then_some((record, header))
     })
 }
 

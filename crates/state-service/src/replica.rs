@@ -31,6 +31,7 @@ use crate::{
     headers::is_header_chain,
     intake::Intake,
     lease::Lease,
+    memory_pool::MemoryPool,
     opening::OpenInput,
     options::ReplicaOptions,
     promisees::Promisees,
@@ -124,6 +125,7 @@ impl Replica {
         // During a split, `topology` may have the other layout.
         let partitioning = Partitioning::new(disk.identity.partition_count.into());
         let partitioning = partitioning.unwrap_or(topology.partitioning);
+        let pool = MemoryPool::new(options.pool_bytes);
         let mut replica = Self {
             identity: disk.identity,
             incarnation,
@@ -139,7 +141,7 @@ impl Replica {
             promisees: Promisees::default(),
             lease: Lease::default(),
             rules_fence: RulesFence::new(disk.rules.clone()),
-            intake: Intake::new(partitioning, disk.identity.partition),
+            intake: Intake::new(partitioning, disk.identity.partition, &pool),
             sharing: Sharing::new(&disk.identity),
             disk_meter: DiskMeter::default(),
             disk_progress: DiskProgress::default(),
@@ -147,12 +149,17 @@ impl Replica {
             catch_up: CatchUp::new(&disk.identity, incarnation, &options),
             stop: Stop::default(),
             coordinators: Coordinators::default(),
-            slot: StateSlot::new(disk, options),
+            slot: StateSlot::new(disk, options, pool),
             next_pass_at: Some(Timestamp::ZERO),
             counters: Counters::default(),
         };
         replica.set_members(&members);
         replica
+    }
+
+    /// Returns the pool from which the replica's responses must be reserved too.
+    pub fn memory_pool(&self) -> &MemoryPool {
+        self.slot.pool()
     }
 
     fn set_members(&mut self, members: &ClusterMembers) {
@@ -586,9 +593,7 @@ impl Replica {
         let Some(state) = self.slot.get_loaded_mut() else {
             return Ok(());
         };
-        let (attempts, pending_bytes) =
-            (self.intake.attempts(), self.intake.estimate_pending_bytes());
-        let missing = state.advance(deadlines, &mut self.epochs, attempts, pending_bytes)?;
+        let missing = state.advance(deadlines, &mut self.epochs, self.intake.attempts())?;
         state.grant_vote(&self.epochs);
         self.perform_state_actions(deadlines.now(), outbox);
         if !self.catch_up.is_writing()
@@ -649,6 +654,7 @@ impl Machine for Replica {
 
     fn collect_metrics(&self, metrics: &mut Metrics) {
         self.slot.collect_metrics(metrics);
+        self.slot.pool().collect_metrics(metrics);
         let state = self.slot.get_loaded();
         let lag_blocks = self
             .epochs

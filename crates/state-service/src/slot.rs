@@ -11,6 +11,7 @@ use kiroa_types::{GenesisSource, HistoryId, MembershipRecord, StateVersion};
 use crate::{
     chain::Chain,
     error::Result,
+    memory_pool::MemoryPool,
     options::ReplicaOptions,
     read_failure::{ReadFailure, Redundancy, StartupRepair},
     scrubber::DAMAGED_FILES_HELP,
@@ -36,6 +37,7 @@ struct VotingReplacement {
 pub(crate) struct StateSlot {
     loader: Loader,
     options: ReplicaOptions,
+    pool: MemoryPool,
     content: Content,
     /// Exists from a failed load until the next successful one.
     repair: Option<StartupRepair>,
@@ -57,10 +59,11 @@ fn reload_state(state: Box<LoadedState>, loader: &Loader) -> Result<Loaded> {
 }
 
 impl StateSlot {
-    pub(crate) fn new(disk: ReplicaDisk, options: ReplicaOptions) -> Self {
+    pub(crate) fn new(disk: ReplicaDisk, options: ReplicaOptions, pool: MemoryPool) -> Self {
         Self {
             loader: Loader::new(&disk, options.storage),
             options,
+            pool,
             content: Content::Created(disk.genesis),
             repair: None,
             load_count: 0,
@@ -68,6 +71,10 @@ impl StateSlot {
             replaced_height: 0,
             unreplayable_height: 0,
         }
+    }
+
+    pub(crate) fn pool(&self) -> &MemoryPool {
+        &self.pool
     }
 
     pub(crate) fn options(&self) -> &ReplicaOptions {
@@ -265,6 +272,7 @@ impl StateSlot {
             self.replaced_height,
             self.unreplayable_height,
             self.options,
+            &self.pool,
         );
         // A failed installation loads the old files, whose watermark is another version.
         if self.voting_replacement.take().map(|it| it.version) == Some(version) {

@@ -335,10 +335,10 @@ mod tests {
     use kiroa_types::{Hash, Partitioning, UpdateListBuilder};
 
     use super::*;
-    use crate::testing::{create_chain, create_complete_output, create_version};
+    use crate::testing::{create_chain, create_complete_output, create_pool, create_version};
 
     fn collect_outputs(outputs: impl IntoIterator<Item = CompleteOutput>) -> CollectedOutputs {
-        let mut collected = CollectedOutputs::default();
+        let mut collected = CollectedOutputs::new(create_pool());
         outputs
             .into_iter()
             .for_each(|output| collected.insert_output(output));

@@ -23,10 +23,14 @@ use crate::{
     headers::Headers,
     log::Log,
     maintenance::{Maintenance, MaintenanceAction, MaintenanceEvent},
+    memory_pool::{Consumer, MemoryPool},
     opening::{OpenInput, OpenJob, OpenResult, Opening},
     options::ReplicaOptions,
-    replay::{ReplayedBlocks, is_replay_due, iter_replayable, replay_blocks},
+    replay::{
+        ReplayedBlocks, estimate_replay_bytes, is_replay_due, iter_replayable, replay_blocks,
+    },
     staging::{Change, Staging, StagingJob, StagingResult},
+    store_excess::StoreExcess,
     store_metrics::collect_store_metrics,
     store_retry::StoreRetry,
 };
@@ -76,6 +80,8 @@ pub(crate) struct LoadedState {
     collected: CollectedOutputs,
     fetched: FetchedRecords,
     opening: Opening,
+    pool: MemoryPool,
+    store_excess: StoreExcess,
     store_retry: StoreRetry,
     staging: Staging,
     hashing: Hashing,
@@ -102,9 +108,15 @@ impl LoadedState {
         min_admission_height: u64,
         unreplayable_height: u64,
         options: ReplicaOptions,
+        pool: &MemoryPool,
     ) -> Self {
         let headers = Headers::new(headers, options.count_retained_headers());
-        let chain = Chain::new(recovered.store, headers, &recovered.uncommitted);
+        let chain = Chain::new(
+            recovered.store,
+            headers,
+            &recovered.uncommitted,
+            pool.clone(),
+        );
         Self {
             min_replay_block_count: options.min_replay_block_count,
             is_voting: false,
@@ -114,9 +126,11 @@ impl LoadedState {
             replay_height: 0,
             unreplayable_height,
             storage: recovered.storage,
-            collected: CollectedOutputs::default(),
-            fetched: FetchedRecords::default(),
-            opening: Opening::default(),
+            collected: CollectedOutputs::new(pool.clone()),
+            fetched: FetchedRecords::new(pool),
+            opening: Opening::new(pool),
+            pool: pool.clone(),
+            store_excess: StoreExcess::new(options.storage.memory_bytes, pool),
             store_retry: StoreRetry::new(),
             staging: Staging::default(),
             hashing: Hashing::default(),
@@ -450,14 +464,12 @@ impl LoadedState {
     }
 
     /// Starts all work whose preconditions hold, the most urgent first. Returns the highest version
-    /// on the way to the leader's target that only a peer can supply. `pending_bytes` is the memory of
-    /// the uncommitted blocks.
+    /// on the way to the leader's target that only a peer can supply.
     pub(crate) fn advance(
         &mut self,
         deadlines: &mut Deadlines,
         epochs: &mut Epochs,
         attempts: &Attempts,
-        pending_bytes: u64,
     ) -> Result<Option<StateVersion>> {
         self.check_leader(epochs);
         // Only a leader lets a version enter the log or tells the replica to discard it.
@@ -481,6 +493,9 @@ impl LoadedState {
             self.log.request_flush(height);
         }
         self.drop_unusable_inputs();
+        let is_store_full = self.store_excess.update_reservation(self.chain.store());
+        let kept_height = self.chain.get_staged_height().saturating_add(1);
+        (self.collected).evict_outputs(kept_height, attempts.get_committed_height());
         // While a replay is due or running, no other job may begin to stage, prune or checkpoint.
         let is_replay_pending = self.start_replay(epochs);
         let missing = self.trace_target(epochs)?;
@@ -494,22 +509,26 @@ impl LoadedState {
             });
         }
         let is_store_ready = self.store_retry.poll_ready(deadlines);
-        let is_memory_exhausted = self.maintenance.is_memory_exhausted(self.chain.store());
-        if is_store_ready && !is_replay_pending && !is_memory_exhausted {
+        let may_use_store = is_store_ready && !is_replay_pending;
+        if may_use_store && !is_store_full {
             self.start_staging(epochs);
         }
         while is_store_ready && let Some(job) = self.hashing.poll_job(&self.chain) {
             let class = select_job_class(epochs, job.get_last_version());
             self.run_job(class, |store, _| StateEvent::Hashed(job.run(store)));
         }
-        if is_store_ready && !is_replay_pending {
+        if may_use_store {
             self.maintenance.start_store_jobs(
                 deadlines,
                 self.chain.store(),
                 &self.storage,
                 attempts,
-                pending_bytes,
+                self.pool.count_reserved_bytes(),
             );
+        }
+        // A full store takes further changes only once no merge can free any of it.
+        if may_use_store && is_store_full && !self.maintenance.is_merging() {
+            self.start_staging(epochs);
         }
         self.maintenance
             .start_scrubbing(deadlines, &self.storage, &self.chain);
@@ -552,6 +571,8 @@ impl LoadedState {
                 && self.is_resident()
                 && self.chain.get_watermark().height >= self.unreplayable_height
                 && is_replay_due(&self.chain, &self.fetched, self.min_replay_block_count)
+                // No merge runs beside a replay, and the next replay follows at once.
+                && !self.storage.is_merge_urgent(self.chain.store())
         };
         if self.is_replaying || !is_due() {
             return self.is_replaying;
@@ -566,7 +587,10 @@ impl LoadedState {
             self.replay_height = self.chain.get_watermark().height + blocks.len() as u64;
             let headers = self.log.begin_external_append();
             self.is_replaying = true;
+            let byte_count = estimate_replay_bytes(&blocks);
+            let reservation = self.pool.reserve_bytes(Consumer::Records, byte_count);
             self.run_job(JobClass::Background, |store, storage| {
+                let _reservation = reservation;
                 StateEvent::Replayed(replay_blocks(store, storage, headers, blocks))
             });
         }

@@ -95,11 +95,20 @@ pub(crate) fn create_complete_output(height: u64) -> CompleteOutput {
     }
 }
 
+pub(crate) fn create_pool() -> crate::MemoryPool {
+    crate::MemoryPool::new(1 << 30)
+}
+
 /// Returns the empty partition 0 of 2, at height 0.
 pub(crate) fn create_chain() -> Chain {
     let layout = Layout::new(Partitioning::new(2).unwrap(), 0, 1).unwrap();
     let store = StoreBuilder::new(layout).finish(create_version(0)).unwrap();
-    Chain::new(store.into(), Headers::new(vec![create_header(0)], 64), &[])
+    Chain::new(
+        store.into(),
+        Headers::new(vec![create_header(0)], 64),
+        &[],
+        create_pool(),
+    )
 }
 
 /// Stages the block `variant` on `base`. Variant 0 continues the chain of [`create_version`].

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use kiroa_api::encode_status;
 use kiroa_protocol::{JobClass, Machine, Metrics, api::ApiError};
+use kiroa_state_service::{Consumer, MemoryPool, Reservation};
 use kiroa_types::limits::MAX_QUERY_KEYS;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
@@ -22,8 +23,8 @@ const MAX_RUNNING_KEYS: usize = 2 * MAX_QUERY_KEYS;
 const MAX_PENDING_KEYS: usize = 64 * MAX_QUERY_KEYS;
 /// A query with fewer keys counts as this many.
 const MIN_QUERY_KEYS: usize = 32;
-/// This many bytes of a response count as a key, so one client's unread ones hold about 1 GiB.
-const RESPONSE_BYTES_PER_KEY: usize = (1 << 30) / MAX_PENDING_KEYS;
+/// A response is held as a message and in encoded form.
+const MEMORY_PER_RESPONSE_BYTE: u64 = 2;
 /// Bound on one client's calls that wait for a commit.
 const MAX_LONG_POLLS: usize = 2048;
 
@@ -49,7 +50,9 @@ fn weigh_query(key_count: usize) -> usize {
 /// A response extension that the server drops once the response is sent.
 #[derive(Clone)]
 pub(super) struct ResponsePermit {
-    _permits: Vec<Arc<OwnedSemaphorePermit>>,
+    _keys: Arc<OwnedSemaphorePermit>,
+    /// With a permit of its client's `unread_responses`.
+    _bytes: Option<Arc<(Reservation, OwnedSemaphorePermit)>>,
 }
 
 /// One client's limits.
@@ -64,6 +67,8 @@ pub(super) struct QueryLimits {
     /// Shared by the clients of a role.
     pending_keys: Arc<Semaphore>,
     long_polls: Arc<Semaphore>,
+    /// It only counts: `pending_keys` admits fewer responses.
+    unread_responses: Arc<Semaphore>,
 }
 
 impl QueryLimits {
@@ -74,6 +79,7 @@ impl QueryLimits {
             inspection: Semaphore::new(1).into(),
             pending_keys: Semaphore::new(MAX_PENDING_KEYS).into(),
             long_polls: Semaphore::new(MAX_LONG_POLLS).into(),
+            unread_responses: Semaphore::new(MAX_PENDING_KEYS).into(),
         }
     }
 
@@ -91,20 +97,34 @@ impl QueryLimits {
         let count = weigh_query(key_count);
         let permit = take_permits(&self.pending_keys, count, MAX_PENDING_KEYS, "query keys")?;
         Ok(ResponsePermit {
-            _permits: vec![permit.into()],
+            _keys: permit.into(),
+            _bytes: None,
         })
     }
 
-    /// Adds the weight of a response of `byte_count` to its `permit`, or fails at once.
+    /// Adds the memory of a response of `byte_count` to its `permit`, or fails at once. The responses of
+    /// all clients get half of `pool`, or else one of any size. A client with an unread response leaves
+    /// half of that to the others.
     pub(super) fn admit_response(
         &self,
-        mut permit: ResponsePermit,
+        permit: ResponsePermit,
         byte_count: usize,
+        pool: &MemoryPool,
     ) -> Result<ResponsePermit, Status> {
-        let count = (byte_count / RESPONSE_BYTES_PER_KEY).min(MAX_PENDING_KEYS / 4);
-        let added = take_permits(&self.pending_keys, count, MAX_PENDING_KEYS, "query keys")?;
-        permit._permits.push(added.into());
-        Ok(permit)
+        let memory_bytes = MEMORY_PER_RESPONSE_BYTE * byte_count as u64;
+        let has_unread_response = self.unread_responses.available_permits() < MAX_PENDING_KEYS;
+        let count_permit = take_permits(&self.unread_responses, 1, MAX_PENDING_KEYS, "responses")?;
+        let max_bytes = pool.capacity_bytes() / if has_unread_response { 4 } else { 2 };
+        let is_first = byte_count == 0 || pool.get_reserved_bytes(Consumer::Responses) == 0;
+        let reservation = match is_first {
+            true => pool.reserve_bytes(Consumer::Responses, memory_bytes),
+            false => (pool.try_reserve_bytes(Consumer::Responses, memory_bytes, max_bytes))
+                .ok_or_else(|| report_busy(max_bytes as usize, "response bytes"))?,
+        };
+        Ok(ResponsePermit {
+            _bytes: Some((reservation, count_permit).into()),
+            ..permit
+        })
     }
 
     /// Admits a call that waits for a commit, or fails at once.
@@ -269,17 +289,20 @@ mod tests {
     }
 
     #[test]
-    fn unread_responses_of_one_client_are_bounded_in_bytes() {
-        for (byte_count, expected_count) in [(0, 64), (64 << 20, 12), (2 << 30, 3)] {
-            let limits = QueryLimits::new(TIMEOUT);
-            let admit_response = || {
-                let permit = limits.admit_query(MAX_QUERY_KEYS).ok()?;
-                limits.admit_response(permit, byte_count).ok()
-            };
-            assert_eq!(
-                Vec::from_iter(std::iter::from_fn(admit_response)).len(),
-                expected_count
-            );
+    fn unread_responses_of_all_clients_are_bounded_by_the_pool() {
+        for (byte_count, expected_counts) in [(0, [64; 3]), (50, [2, 1, 1]), (5000, [1, 0, 0])] {
+            let (pool, mut permits) = (MemoryPool::new(1000), Vec::new());
+            let counts = [(); 3].map(|()| {
+                let (limits, initial_count) = (QueryLimits::new(TIMEOUT), permits.len());
+                permits.extend(std::iter::from_fn(|| {
+                    let permit = limits.admit_query(MAX_QUERY_KEYS).ok()?;
+                    limits.admit_response(permit, byte_count, &pool).ok()
+                }));
+                permits.len() - initial_count
+            });
+            assert_eq!(counts, expected_counts);
+            drop(permits);
+            assert_eq!(pool.get_reserved_bytes(Consumer::Responses), 0);
         }
     }
 

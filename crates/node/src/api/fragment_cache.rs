@@ -6,17 +6,19 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kiroa_api::proto::{ChangesFragment, PartitionChanges};
+use kiroa_state_service::{Consumer, MemoryPool, Reservation};
 use kiroa_types::Hash;
 use parking_lot::Mutex;
 use prost::Message;
 
-/// Bound on the cached bytes beside the newest block.
-const MAX_CACHED_BYTES: usize = 128 << 20;
+/// The blocks beside the newest one get this fraction of the pool.
+const POOL_DIVISOR: usize = 8;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(super) struct EncodedBlock {
     bytes: Vec<u8>,
     digest: Hash,
+    _reservation: Reservation,
 }
 
 impl EncodedBlock {
@@ -32,13 +34,18 @@ impl EncodedBlock {
     }
 }
 
-#[derive(Default)]
 pub(super) struct FragmentCache {
+    pool: MemoryPool,
     /// By height, which identifies a committed block within a history. The newest entry is the first.
     entries: Mutex<VecDeque<(u64, Arc<EncodedBlock>)>>,
 }
 
 impl FragmentCache {
+    pub(super) fn new(pool: MemoryPool) -> Self {
+        let entries = Mutex::default();
+        Self { pool, entries }
+    }
+
     pub(super) fn find_block(&self, height: u64) -> Option<Arc<EncodedBlock>> {
         let entries = self.entries.lock();
         Some(entries.iter().find(|entry| entry.0 == height)?.1.clone())
@@ -52,12 +59,16 @@ impl FragmentCache {
     ) -> Arc<EncodedBlock> {
         let bytes = changes.encode_to_vec();
         let digest = Hash::digest(&bytes);
-        let block = Arc::new(EncodedBlock { bytes, digest });
+        let block = Arc::new(EncodedBlock {
+            _reservation: (self.pool).reserve_bytes(Consumer::FeedCache, bytes.len() as u64),
+            bytes,
+            digest,
+        });
         let (mut entries, mut byte_count) = (self.entries.lock(), 0);
         entries.retain(|entry| entry.0 != height);
         entries.retain(|entry| {
             byte_count += entry.1.bytes.len();
-            byte_count <= MAX_CACHED_BYTES
+            byte_count <= self.pool.capacity_bytes() as usize / POOL_DIVISOR
         });
         entries.push_front((height, block.clone()));
         drop(entries);
@@ -76,11 +87,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn block_is_kept_until_its_eviction_or_expiry() {
-        let cache = Arc::<FragmentCache>::default();
+        let cache = Arc::new(FragmentCache::new(MemoryPool::new(
+            1000 * POOL_DIVISOR as u64,
+        )));
         let heights = [1, 2, 3];
         let list_hits = || heights.map(|height| cache.find_block(height).is_some());
         for (height, byte_count, expected_hits) in [
-            (heights[0], MAX_CACHED_BYTES, [true, false, false]),
+            (heights[0], 1000, [true, false, false]),
             (heights[1], 1, [false, true, false]),
             (heights[2], 1, [false, true, true]),
         ] {

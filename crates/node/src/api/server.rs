@@ -76,6 +76,7 @@ pub(crate) struct ApiOptions {
     pub(crate) query_runtime: Handle,
     /// Bound on a query's wait for its turn, and on one wait for a commit.
     pub(crate) query_timeout: Duration,
+    pub(crate) memory_pool: kiroa_state_service::MemoryPool,
     /// `SetFaults` is refused without it.
     pub(crate) is_fault_control_enabled: bool,
 }
@@ -157,7 +158,12 @@ impl<M: Role> ApiServer<M> {
     pub(crate) fn new(driver: Arc<Driver<M>>, options: ApiOptions) -> Self {
         let admin_runtime = options.admin_runtime.clone();
         let _context = admin_runtime.enter();
-        let service = Service::new(driver.clone(), options.history_id, options.query_timeout);
+        let service = Service::new(
+            driver.clone(),
+            options.history_id,
+            options.query_timeout,
+            options.memory_pool.clone(),
+        );
         let (reporter, health) = tonic_health::server::health_reporter();
         let readiness = driver.resources.readiness.subscribe();
         crate::readiness::report_to_health_service(readiness, reporter.clone());

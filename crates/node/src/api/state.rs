@@ -22,6 +22,10 @@ impl Role for Replica {
     fn add_service(routes: Routes, service: Service<Self>, _max_request_bytes: usize) -> Routes {
         routes.add_service(StateServer::new(service))
     }
+
+    fn get_memory_pool(&self) -> kiroa_state_service::MemoryPool {
+        self.memory_pool().clone()
+    }
 }
 
 fn convert_refusal(refusal: ReadRefusal) -> Status {

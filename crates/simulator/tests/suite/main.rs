@@ -9,6 +9,7 @@ mod eviction;
 mod healthy_cluster;
 mod hung_shards;
 mod membership;
+mod memory;
 mod mixed_rules;
 mod moves;
 mod partial_failures;

@@ -84,6 +84,8 @@ pub(crate) struct Leader {
     pub(crate) build: BuildId,
     pub(crate) adopted_builds: Vec<kiroa_protocol::AdoptedBuild>,
     pub(crate) is_admitting: bool,
+    /// Whether each new attempt also adds a key.
+    pub(crate) is_adding_keys: bool,
     pub(crate) heartbeat_sequence: u64,
     pub(crate) counters: BTreeMap<StateVersion, Counters>,
 }
@@ -99,6 +101,7 @@ impl Leader {
             is_sending_roots: false,
             build: BuildId(1),
             is_admitting: true,
+            is_adding_keys: false,
             adopted_builds: Vec::new(),
             heartbeat_sequence: 0,
             counters: [(base.version, (0..KEY_COUNT).collect())].into(),
@@ -152,8 +155,12 @@ impl Leader {
         let mut counters = self.counters[&base_version].clone();
         counters[index as usize] = counter;
         counters[0] += height + variant;
-        self.counters.insert(session.derive_version(), counters);
         let mut updates = [UpdateListBuilder::default(), UpdateListBuilder::default()];
+        if self.is_adding_keys {
+            updates[0].push_credit(&create_key(counters.len() as u64), 1);
+            counters.push(1);
+        }
+        self.counters.insert(session.derive_version(), counters);
         updates[0].push_set(&create_key(index), &Value::from_counter(counter));
         updates[1].push_credit(&create_key(0), height + variant);
         let receipts = [(0, vec![height as u8]), (1, vec![1, 2])];

@@ -10,6 +10,7 @@ mod epochs;
 mod execution;
 mod leader;
 mod maintenance;
+mod memory;
 mod paging;
 mod queries;
 mod recovery;

@@ -107,7 +107,9 @@ impl Service<Replica> {
         {
             let fragment =
                 block.copy_fragment(request.fragment_offset as usize, get_max_bytes(&request));
-            let permit = self.limits.admit_response(permit, fragment.data.len())?;
+            let permit =
+                self.limits
+                    .admit_response(permit, fragment.data.len(), &self.memory_pool)?;
             response.get_mut().fragment = Some(fragment);
             response.extensions_mut().insert(permit);
             return Ok(response);
@@ -123,9 +125,11 @@ impl Service<Replica> {
         };
         let byte_count = blocks
             .iter()
-            .map(|(record, _)| record.write_set.len())
+            .map(|(record, _)| record.write_set.len() + record.receipts.len())
             .sum();
-        let permit = self.limits.admit_response(permit, byte_count)?;
+        let permit = self
+            .limits
+            .admit_response(permit, byte_count, &self.memory_pool)?;
         let changes = convert_changes(
             &*self.driver.resources.runtime,
             request.start_height,

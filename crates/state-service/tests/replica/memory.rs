@@ -1,0 +1,64 @@
+//! The memory of a replica that lags or catches up.
+
+use kiroa_protocol::JobClass;
+
+use crate::cluster::Cluster;
+
+#[test]
+fn lagging_replica_stays_within_its_pool_and_fetches_what_it_dropped() {
+    const POOL_BYTES: u64 = 2000;
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.pool_bytes = POOL_BYTES;
+    cluster.options.storage.min_checkpoint_log_bytes = u64::MAX / 2;
+    cluster.start_nodes();
+    cluster.nodes[0].deferred_classes = vec![JobClass::Critical, JobClass::Background];
+    for _ in 0..100 {
+        cluster.commit_blocks(1);
+        let reserved_bytes = cluster.get_metric(0, "pool_bytes");
+        assert!(reserved_bytes <= POOL_BYTES, "{reserved_bytes} bytes");
+    }
+    assert!((2..20).contains(&cluster.get_metric(0, "collected_outputs")));
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(2000);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_snapshots"), 0);
+    assert_eq!(cluster.get_metric(0, "pool_bytes"), 0);
+}
+
+#[test]
+fn replica_that_cannot_log_stages_only_what_its_pool_holds() {
+    let mut cluster = Cluster::create_stopped(3);
+    cluster.options.pool_bytes = 20_000;
+    cluster.options.storage.min_checkpoint_log_bytes = u64::MAX / 2;
+    cluster.start_nodes();
+    cluster.nodes[0].deferred_classes = vec![JobClass::Log];
+    cluster.commit_blocks(50);
+    // A version takes over 4 KiB.
+    assert!((1..=5).contains(&cluster.get_metric(0, "staged_versions")));
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(2000);
+    cluster.assert_current(0);
+}
+
+#[test]
+fn store_that_outgrows_its_limit_in_a_replay_is_paged_out_before_the_next() {
+    let mut cluster = Cluster::create_stopped(3);
+    let storage = &mut cluster.options.storage;
+    (storage.min_checkpoint_log_bytes, storage.segment_count) = (u64::MAX / 2, Some(1));
+    cluster.options.catch_up_reply_bytes = 1 << 20;
+    cluster.start_nodes();
+    (cluster.nodes[0].is_isolated, cluster.leader.is_adding_keys) = (true, true);
+    cluster.commit_blocks(200);
+    cluster.advance_time(2000);
+    // One reply has all blocks. A replay takes a quarter of them, and exceeds the store's limit.
+    (
+        cluster.options.pool_bytes,
+        cluster.options.storage.memory_bytes,
+    ) = (32_000, 4000);
+    cluster.nodes[0].is_isolated = false;
+    cluster.restart_node(0);
+    cluster.run_heartbeats(5000);
+    cluster.assert_current(0);
+    assert_eq!(cluster.get_metric(0, "catch_up_replays"), 1);
+    assert!(cluster.get_metric(0, "bucket_reads") > 0);
+}
