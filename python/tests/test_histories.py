@@ -8,7 +8,7 @@ from functools import partial
 
 import grpc
 import pytest
-from support import PROGRAM, REPOSITORY, TIMEOUT_SECONDS, wait_for_changes, wait_until
+from support import PROGRAM, REPOSITORY, TIMEOUT_SECONDS, run_command, wait_for_changes, wait_until
 
 import kiroa
 from kiroa.v1.kiroa_pb2 import GetStatusRequest, StreamResultsRequest
@@ -206,3 +206,48 @@ def test_clients_leave_the_old_history_after_every_disk_was_restored(
     assert cluster.processes[OLD_REPLICA].wait(TIMEOUT_SECONDS) == 78
     assert "history" in (cluster.directory / f"{OLD_REPLICA}.log").read_text().splitlines()[-1]
     assert next(cluster.open_client().stream_changes(GIVEN_UP_HEIGHT)).header == header
+
+
+def test_running_client_fails_once_it_has_the_bundle_of_another_cluster(
+    start_cluster, dense, tmp_path
+):
+    cluster = start_cluster(FLAGS, layout=LAYOUT)
+    bundle = cluster.copy_client_directory("bundle")
+    # Like a restore, this gives a new cluster id. The nodes of the first cluster keep running.
+    restored = tmp_path / "restored"
+    run_command("init", "--genesis", dense.genesis_path, "--dir", restored)
+    with kiroa.Client(bundle) as client:
+        client.submit_block(dense.blocks[0])
+        feed = client.stream_changes(1)
+        next(feed)
+        shutil.copy(restored / "cluster.toml", bundle)
+
+        def is_refused():
+            try:
+                client.get_result(1)
+            except kiroa.ApiError:
+                return True
+            return False
+
+        wait_until("the client has read the bundle", is_refused)
+        assert_other_history(client.submit_block, dense.blocks[1])
+        cluster.open_client().submit_block(dense.blocks[1])
+        assert_other_history(next, feed)
+
+
+def test_client_refuses_a_leader_from_before_an_increase_of_the_tolerance(start_cluster, dense):
+    """Only the copy gets the increase, so the nodes are like those of a restored host."""
+    cluster = start_cluster(layout="--shards 1 --partitions 1 --replicas 1")
+    bundle = cluster.copy_client_directory("bundle")
+    path = bundle / "cluster.toml"
+    lines = [it for it in path.read_text().splitlines() if not it.startswith(("#", "revision"))]
+    text = "\n".join(["revision = 2", *lines])
+    path.write_text(text.replace("min_tolerance = 0", "min_tolerance = 1"))
+    with kiroa.Client(bundle, timeout=1) as client:
+
+        def is_cause_named():
+            with pytest.raises(kiroa.KiroaError) as failure:
+                client.submit_block(dense.blocks[0])
+            return "restore of a whole host" in str(failure.value)
+
+        wait_until("the client names the cause", is_cause_named)

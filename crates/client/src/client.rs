@@ -202,10 +202,9 @@ impl Client {
         self.shared.options.role.expect("`open` selects a role")
     }
 
-    /// Fails once the directory has another history. Nodes that missed that recovery may still answer.
+    /// Fails once the directory has another history. Nodes of the previous one may still answer.
     pub(crate) fn check_history(&self) -> Result<(), ApiError> {
-        let revision = self.shared.directory.get_revision();
-        compare_histories(self.history_id(), revision.cluster.config.history_id)
+        compare_histories(self.history_id(), self.shared.directory.get_history_id())
     }
 
     pub(crate) fn is_remote(&self, node: NodeId) -> bool {

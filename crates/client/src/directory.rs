@@ -7,8 +7,8 @@ use kiroa_config::{
     RELOAD_INTERVAL,
 };
 use kiroa_transport::Dialer;
-use kiroa_types::NodeId;
-use parking_lot::Mutex;
+use kiroa_types::{HistoryId, NodeId};
+use parking_lot::{Mutex, MutexGuard};
 
 /// The coordinators of one revision of `cluster.toml`.
 #[derive(Clone, Debug)]
@@ -107,12 +107,21 @@ impl Directory {
     }
 
     /// Reads the files again if [`RELOAD_INTERVAL`] has passed.
-    pub(crate) fn get_revision(&self) -> Arc<Revision> {
-        let state = &mut *self.0.lock();
+    fn lock_current_state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.0.lock();
         if state.polled_at.elapsed() >= RELOAD_INTERVAL {
             state.reload_files();
         }
-        state.current.clone()
+        state
+    }
+
+    pub(crate) fn get_revision(&self) -> Arc<Revision> {
+        self.lock_current_state().current.clone()
+    }
+
+    /// Returns the history of the directory, even if that now belongs to another cluster.
+    pub(crate) fn get_history_id(&self) -> HistoryId {
+        self.lock_current_state().watcher.get_history_id()
     }
 
     /// Reads the files again at once.

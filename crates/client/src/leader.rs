@@ -79,6 +79,28 @@ impl Client {
         Ok(CoordinatorClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
+    /// Refuses the `status` of a leader whose record precedes an increase of the tolerance that is
+    /// complete in this client's `cluster.toml`. A host that was restored together with its own
+    /// `cluster.toml` cannot detect that itself (P3).
+    fn check_records(&self, status: ClusterStatus) -> Result<ClusterStatus, ClientError> {
+        let config = &self.shared.directory.get_revision().cluster.config;
+        let outdated_index = status.partitions.iter().position(|it| {
+            it.record.config_revision < config.revision
+                && it.record.set.tolerance < config.min_tolerance
+        });
+        match outdated_index.filter(|_| status.is_active) {
+            None => Ok(status),
+            Some(index) => Err(ApiError::PartitionUnavailable {
+                partition: index as u16,
+                detail: format!(
+                    "its leader has the replicas from before revision {} of cluster.toml, as after the restore of a whole host; copy the current bundles to every host",
+                    config.revision
+                ),
+            }
+            .into()),
+        }
+    }
+
     /// Polls coordinator `index` once and updates `lost`. If it is a standby whose leader is lost,
     /// asks it to take over.
     async fn ping_coordinator(
@@ -106,6 +128,7 @@ impl Client {
             Some(status) = repeat_poll => Ok(status),
             result = detect_silence => result,
         };
+        let result = result.and_then(|status| self.check_records(status));
         match &result {
             Err(cause @ ClientError::Call { .. }) if cause.is_retryable() => {
                 lost.lock().insert(node)
@@ -237,7 +260,7 @@ impl Client {
             .map(|index| async move { (index, self.poll_status(index, Connection::Control).await) })
             .collect();
         while let Some((index, result)) = polls.next().await {
-            if let Ok(status) = result
+            if let Ok(status) = result.and_then(|status| self.check_records(status))
                 && status.is_accepting_submissions()
                 && status.epoch > epoch
             {

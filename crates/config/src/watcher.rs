@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use kiroa_types::NodeId;
+use kiroa_types::{HistoryId, NodeId};
 
 use crate::{
     Cluster, ClusterConfig, ConfigError, CredentialRecord, Credentials, Identity,
@@ -31,6 +31,8 @@ pub struct DirectoryWatcher {
     identity: Identity,
     /// The contents before the last successful load; `None` for a file that was unreadable.
     loaded_files: [Option<Vec<u8>>; 4],
+    /// The history of the last valid `cluster.toml`, if that was of another cluster.
+    foreign_history_id: Option<HistoryId>,
 }
 
 impl DirectoryWatcher {
@@ -40,7 +42,14 @@ impl DirectoryWatcher {
             loaded,
             identity,
             loaded_files: Default::default(),
+            foreign_history_id: None,
         }
+    }
+
+    /// Returns the history that the directory named at the last poll. After a restore it is that of
+    /// another cluster, whose `cluster.toml` is no successor and is never loaded.
+    pub fn get_history_id(&self) -> HistoryId {
+        (self.foreign_history_id).unwrap_or(self.loaded.config.history_id)
     }
 
     /// Makes the next poll report the files again, after the caller could not apply them.
@@ -64,6 +73,8 @@ impl DirectoryWatcher {
         }
         self.forget_files();
         let next = Cluster::open(&self.loaded.directory)?;
+        let is_foreign = next.config.cluster_id != self.loaded.config.cluster_id;
+        self.foreign_history_id = is_foreign.then_some(next.config.history_id);
         let digest = next.config.compute_digest();
         let cluster = self.loaded.accept_successor(next)?;
         let credentials = cluster.load_credentials(identity);

@@ -13,6 +13,7 @@ import grpc
 
 from kiroa._encoding import compute_digest
 from kiroa._errors import (
+    ApiError,
     CallError,
     ConfigurationError,
     KiroaError,
@@ -28,6 +29,7 @@ from kiroa._revocation import (
     format_server_name,
     select_authorities,
 )
+from kiroa.v1 import kiroa_pb2 as proto
 
 Role = Literal["admin", "query"]
 
@@ -81,6 +83,7 @@ class _Revision:
     cluster_id: str
     history_id: str
     number: int
+    min_tolerance: int
     addresses: dict[str, tuple[str, int]]
     target_replicas: list[set[str]]
     """For each partition, the replicas that are neither spare nor leaving."""
@@ -184,6 +187,7 @@ def _read_revision(directory: Path, role: Role, loaded: _Revision | None) -> _Re
             config["cluster_id"],
             config.get("history_id", config["cluster_id"]),
             number,
+            int(config.get("min_tolerance", 0)),
             addresses,
             _list_target_replicas(config),
             len(config.get("splits", [])),
@@ -264,19 +268,23 @@ class ClusterDirectory:
         # The lock protects the fields below it.
         self._lock = threading.Lock()
         self._revision = revision
+        # After a restore it is that of another cluster, whose files are never loaded.
+        self._directory_history_id = revision.history_id
         # The latest revision number that a node has reported, with its coordinators' addresses.
         self._reported_coordinators: tuple[int, dict[str, tuple[str, int]]] = (0, {})
         self._read_at = time.monotonic()
         self.check_history()
 
     def _get_revision(self, is_forced: bool = False) -> _Revision:
-        """Files that are invalid, older or from another cluster change nothing."""
+        """Files that are invalid, older or from another cluster are not loaded."""
         with self._lock, suppress(ConfigurationError):
             if is_forced or time.monotonic() - self._read_at >= _RELOAD_INTERVAL_SECONDS:
                 self._read_at, loaded = time.monotonic(), self._revision
                 read = _read_revision(self._directory, self._role, loaded)
                 if read.cluster_id == loaded.cluster_id and read.number >= loaded.number:
                     self._revision = read
+                is_foreign = read.cluster_id != loaded.cluster_id
+                self._directory_history_id = (read if is_foreign else self._revision).history_id
         return self._revision
 
     def list_coordinators(self) -> list[str]:
@@ -315,11 +323,34 @@ class ClusterDirectory:
 
     def has_other_history(self) -> bool:
         """Returns whether the directory has left `history_id`, whose nodes may still answer."""
-        return self._get_revision().history_id != self.history_id
+        self._get_revision()
+        return self._directory_history_id != self.history_id
 
     def check_history(self) -> None:
         if self.has_other_history():
-            raise report_other_history(self.history_id, self._revision.history_id)
+            raise report_other_history(self.history_id, self._directory_history_id)
+
+    def find_outdated_record(self, status: proto.ClusterStatus) -> ApiError | None:
+        """Returns an error if a record of a leader precedes a complete increase of the tolerance.
+
+        A host that was restored together with its own cluster.toml cannot detect that itself.
+        """
+        revision = self._get_revision()
+        for index, partition in enumerate(status.partitions if status.is_active else ()):
+            record = partition.record
+            if (
+                record.config_revision < revision.number
+                and record.set.tolerance < revision.min_tolerance
+            ):
+                detail = (
+                    f"its leader has the replicas from before revision {revision.number} of "
+                    "cluster.toml, as after the restore of a whole host; copy the current bundles "
+                    "to every host"
+                )
+                message = f"partition {index} has no quorum: {detail}"
+                fields = {"partition": index, "detail": detail}
+                return ApiError("partition_unavailable", message, True, fields)
+        return None
 
     def find_route(self, node: str) -> Route:
         revision = self._get_revision()

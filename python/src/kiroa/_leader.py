@@ -248,6 +248,8 @@ class LeaderTracker:
             cause = self._cluster.handle_failure(route, error)
         except ValueError:
             return None  # The channel is closed.
+        if status and (refusal := self._cluster.find_outdated_record(status)):
+            status, cause = None, refusal
         if self._cluster.is_revoked(route):
             status, cause = None, CallError(node, grpc.StatusCode.UNAVAILABLE, "it is revoked")
         if isinstance(cause, CallError) and cause.is_retryable:

@@ -111,3 +111,28 @@ async fn feed_cursor_does_not_resume_on_a_restored_cluster() {
     }
     resume_client(&original.cluster.directory, history_id).unwrap();
 }
+
+/// The nodes of the abandoned cluster still run, and accept the credentials that the client has loaded.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_client_fails_once_its_directory_has_the_bundle_of_a_restored_cluster() {
+    let original = Fixture::start("dense", LAYOUT);
+    original.submit_prefix(2);
+    let bundle = create_cut_off_bundle(&original, &[]);
+    let client = Client::open(&bundle, ClientOptions::default()).unwrap();
+    let mut feed = Box::pin(client.stream_changes(2));
+    feed.next().await.unwrap().unwrap();
+    let exported = ExportedFile::export_from(&original);
+    let import = exported.create_command("import");
+    let restored = Fixture::create_with_command(Vector::load("dense"), import, LAYOUT);
+    std::fs::write(
+        bundle.join("cluster.toml"),
+        restored.cluster.config.to_toml(),
+    )
+    .unwrap();
+    let wait_for_failure = async { while client.get_result(1).await.is_ok() {} };
+    let result = tokio::time::timeout(crate::fixture::TIMEOUT, wait_for_failure).await;
+    result.expect("the client still uses the abandoned cluster");
+    assert_other_history(client.commit_block(original.vector.blocks[2].clone()).await);
+    original.submit_prefix(3);
+    assert_other_history(feed.next().await.unwrap());
+}
