@@ -112,6 +112,14 @@ impl Stop {
             return None;
         };
         let is_running = |voter| voter == own_index || survey.is_running(voter);
+        // A stopping peer votes until it stops, so it can take part in the demotion of a dead one.
+        let has_answered = |voter| voter == own_index || survey.has_answer(voter);
+        let has_dead_voter = |record: &MembershipRecord| {
+            record
+                .list_sets()
+                .flat_map(|set| &set.voters)
+                .any(|&voter| !has_answered(voter))
+        };
         let predict_answer = |voter| match (is_running(voter), survey.is_verified(voter)) {
             (false, _) => VoterAnswer::Silent,
             (true, false) => VoterAnswer::Unverified { min_tolerance: 0 },
@@ -120,7 +128,9 @@ impl Stop {
         let is_survey_complete = survey.poll_elapsed(deadlines, LEADER_LEASE);
         if let Some(record) = record.filter(|record| record.is_voter(own_index))
             && !record.has_quorum(predict_answer)
-            && (can_demote(record, is_running) || !is_survey_complete)
+            && (can_demote(record, is_running)
+                || (has_dead_voter(record) && can_demote(record, has_answered))
+                || !is_survey_complete)
             && !survey.poll_elapsed(deadlines, MAX_STOP_DELAY)
         {
             self.is_demotion_awaited = is_survey_complete;

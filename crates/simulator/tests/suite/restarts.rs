@@ -450,3 +450,27 @@ fn clean_restart_beside_a_hung_write_needs_no_operator() {
 fn clean_restart_beside_an_idle_hung_disk_needs_no_operator() {
     assert_scenario_passes(build_restart_beside_hung_disk(10_000), &[]);
 }
+
+#[test]
+fn two_replicas_that_stop_together_wait_for_the_demotion_of_the_dead_third() {
+    let create_stop = |index| {
+        Fault::new(
+            millis(700),
+            millis(200),
+            name_replica(0, index),
+            FaultKind::Stop,
+        )
+    };
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let faults = vec![
+        Fault::new(millis(500), Fault::WHOLE_PHASE, name_replica(0, 0), crash),
+        create_stop(1),
+        create_stop(2),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 3), millis(3000), faults);
+    scenario.phases[1].required_block_count = 4;
+    assert_scenario_passes(
+        scenario,
+        &["record.demotion", "check.progress_under_faults"],
+    );
+}
