@@ -41,7 +41,6 @@ pub(crate) const FIRST_HISTORY_ID: HistoryId = HistoryId(Hash::ZERO);
 /// An epoch that a coordinator has led.
 struct Epoch {
     incarnation: u64,
-    layout: u16,
     start: StateVersion,
 }
 
@@ -94,7 +93,8 @@ pub(crate) struct Checker {
     /// For each coordinator, the epoch that its running process last led; 0 if none. The old
     /// process of a moved one has the index of its slot.
     pub(crate) led_epochs: Vec<u64>,
-    epochs: BTreeMap<u64, Epoch>,
+    /// By number and layout. A sealed layout and the next one can both elect a number.
+    epochs: BTreeMap<(u64, u16), Epoch>,
     /// The highest committed height in any response, and the highest epoch that gave one.
     acknowledged: (u64, u64),
     /// Whether a partition has lost more disks than its replica count tolerates.
@@ -227,11 +227,12 @@ impl Checker {
         kiroa_protocol::get_epoch_owner(self.get_highest_led_epoch())
     }
 
-    /// Returns the layout in which `epoch` was elected.
+    /// Returns the last layout in which `epoch` was elected. In any earlier one, it commits nothing.
     fn get_layout(&self, epoch: u64) -> u16 {
-        self.epochs
-            .get(&epoch)
-            .map_or(self.first_layout, |it| it.layout)
+        let mut elections = self.epochs.range((epoch, 0)..=(epoch, u16::MAX));
+        elections
+            .next_back()
+            .map_or(self.first_layout, |(&(_, layout), _)| layout)
     }
 
     fn iter_layout(&self, layout: u16) -> impl Iterator<Item = (PartitionId, &RecordHistory)> {
@@ -243,7 +244,10 @@ impl Checker {
     }
 
     fn get_highest_led_epoch(&self) -> u64 {
-        self.epochs.keys().next_back().copied().unwrap_or(0)
+        self.epochs
+            .keys()
+            .next_back()
+            .map_or(0, |&(epoch, _)| epoch)
     }
 
     /// Returns the configuration with which the state node `node` opens its data directory.
@@ -369,8 +373,10 @@ impl Checker {
         }
         // Invariant 1 for the epochs that have begun before the commit. Every epoch of a later layout
         // counts as later, and none of a sealed one.
-        let is_later = |&(&other, it): &(&u64, &Epoch)| (it.layout, other) > (layout, epoch);
-        for (later_epoch, Epoch { start, .. }) in self.epochs.iter().filter(is_later) {
+        let is_later = |&(&(other, other_layout), _): &(&(u64, u16), &Epoch)| {
+            (other_layout, other) > (layout, epoch)
+        };
+        for ((later_epoch, _), Epoch { start, .. }) in self.epochs.iter().filter(is_later) {
             require!(
                 self.is_beyond_tolerance || self.oracle.is_ancestor(tip, *start)?,
                 "P3",

@@ -267,6 +267,22 @@ impl Checker {
         }
     }
 
+    /// Returns whether another process than `incarnation` has led `epoch`, which that one leads in
+    /// `layout`. Two layouts may share only an epoch that the earlier one elected after its seal: that
+    /// leader commits nothing, and neither a child nor a shard follows it.
+    fn has_rival_leader(&self, epoch: u64, layout: u16, incarnation: u64) -> bool {
+        let is_after_seal = |parent_layout: u16| {
+            let mut children = self.iter_layout(parent_layout + 1);
+            let origin = children.next().and_then(|(_, history)| history.origin());
+            origin.is_some_and(|it| it.epoch < epoch)
+        };
+        let mut elections = self.epochs.range((epoch, 0)..=(epoch, u16::MAX));
+        elections.any(|(&(_, other_layout), it)| {
+            it.incarnation != incarnation
+                && (other_layout == layout || !is_after_seal(other_layout.min(layout)))
+        })
+    }
+
     /// P3 and invariant 1: one process leads an epoch, and adopts every block that an earlier one
     /// committed.
     fn check_leadership(
@@ -285,20 +301,17 @@ impl Checker {
         self.check_live_attempts(live_attempts)?;
         let epoch = Epoch {
             incarnation: id.incarnation,
-            layout,
             start: *start,
         };
-        let first_incarnation = self
-            .epochs
-            .entry(live_attempts.epoch)
-            .or_insert(epoch)
-            .incarnation;
+        self.epochs
+            .entry((live_attempts.epoch, layout))
+            .or_insert(epoch);
         let led_epoch = &mut self.led_epochs[coordinator];
         let is_new_epoch = live_attempts.epoch > *led_epoch;
         *led_epoch = live_attempts.epoch.max(*led_epoch);
         if is_new_epoch && !self.is_beyond_tolerance {
             require!(
-                first_incarnation == id.incarnation,
+                !self.has_rival_leader(live_attempts.epoch, layout, id.incarnation),
                 "P3",
                 "two processes lead epoch {}",
                 live_attempts.epoch

@@ -92,7 +92,7 @@ impl Checker {
             true => partition.layout,
             false => partition.layout.saturating_sub(1),
         };
-        let mut epochs = self.epochs.iter().filter(|(_, it)| it.layout == layout);
+        let mut epochs = self.epochs.keys().filter(|it| it.1 == layout);
         let commit = self
             .commits
             .iter()
@@ -100,7 +100,7 @@ impl Checker {
         let decisions = Decisions {
             committed_height: commit.map_or(0, |it| it.header.version.height),
             durable_position: self.get_durable_record(partition).get_position(),
-            highest_led_epoch: epochs.next_back().map_or(0, |(&epoch, _)| epoch),
+            highest_led_epoch: epochs.next_back().map_or(0, |&(epoch, _)| epoch),
         };
         let replica = self.get_replica_mut(node);
         replica.start_decisions = decisions;
