@@ -22,6 +22,9 @@ pub struct TargetTable {
     /// The index of each leaving replica that was moved, with that of its successor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moves: Vec<[u16; 2]>,
+    /// As [`PartitionTarget::removal_revisions`]. A program of protocol 6 would refuse the key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removals: Vec<(u16, u64)>,
 }
 
 impl TargetTable {
@@ -33,6 +36,7 @@ impl TargetTable {
             leaving: BTreeSet::new(),
             next_replica: topology.replica_count,
             moves: Vec::new(),
+            removals: Vec::new(),
         };
         vec![table; topology.partitioning.partition_count().into()]
     }
@@ -57,7 +61,9 @@ impl ClusterConfig {
             set: VoterSet::new(table.replicas.iter().copied()),
             spares: table.spares.clone(),
             leaving: table.leaving.clone(),
+            removal_revisions: table.removals.iter().copied().collect(),
             zones: indexes.filter_map(locate_replica).collect(),
+            is_recovered: self.get_recovered_history_id().is_some(),
         }
     }
 

@@ -1,7 +1,6 @@
 //! The latest status of every replica, and the record of every partition.
 
 mod partition;
-mod quorums;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,10 +10,9 @@ use kiroa_types::{
     StateVersion, Topology,
 };
 
-pub(crate) use self::{
-    partition::{Partition, Quorum},
-    quorums::QuorumBasis,
-};
+pub(crate) use kiroa_types::QuorumBasis;
+
+pub(crate) use self::partition::{Partition, Quorum};
 use crate::{heartbeats::to_sequence, timing::TIMING};
 
 /// What the coordinator knows of one replica.

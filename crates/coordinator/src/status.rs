@@ -89,7 +89,12 @@ fn describe_members(now: Timestamp, partition: &Partition) -> String {
             false => format!("{node} {state} (not a voter)"),
         }
     };
-    let indexes = &partition.record().list_members() | &partition.target().leaving;
+    let (record, target) = (partition.record(), partition.target());
+    // While the tolerance rises, a quorum can need the answer of any replica.
+    let indexes = match record.set.tolerance < target.set.tolerance {
+        true => &record.list_members() | &target.list_replicas(),
+        false => &record.list_members() | &target.leaving,
+    };
     Vec::from_iter(indexes.into_iter().map(describe_member)).join(", ")
 }
 

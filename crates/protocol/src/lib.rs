@@ -24,6 +24,7 @@ mod session;
 mod shard_status;
 mod timing;
 mod trace;
+mod voter_answer;
 
 pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
 pub use backlog::Backlogs;

@@ -32,6 +32,9 @@ pub enum RecoveryError {
     /// Damage keeps a replica from copying its partition.
     #[error(transparent)]
     Blocked(#[from] crate::BlockedCopy),
+    /// A replica cannot reach its sources.
+    #[error(transparent)]
+    Stalled(#[from] crate::StalledCopy),
     /// The operator has excluded a node that has no disk to leave out.
     #[error("cannot exclude {0}, which is not a state node of this cluster")]
     UnknownReplica(NodeId),

@@ -35,9 +35,16 @@ pub enum Objection {
         /// The highest height that is durable in every partition.
         durable_height: u64,
     },
-    /// The replicas of this partition that answer may all have old disks.
-    #[error("no replica of partition {0} is verified, and too few answer for a quorum")]
+    /// The replicas of this partition that answer may all lack committed blocks, even verified ones.
+    #[error("the height of partition {0} is unknown: of its replicas, too few answer for a quorum")]
     NoQuorum(u16),
+    /// A split is in progress, these children have not answered, and the first parent has no quorum.
+    #[error(
+        "the split may have taken effect: too few replicas of the first parent answer to rule that \
+         out, and the later blocks would be on {}",
+        Vec::from_iter(.0.iter().map(NodeId::to_string)).join(", ")
+    )]
+    UnknownLayout(Vec<NodeId>),
     /// A node runs a history that may have replaced the surveyed one.
     #[error("{node} runs history {history_id}, so this cluster.toml may be out of date")]
     OtherHistory {

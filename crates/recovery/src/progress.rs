@@ -1,5 +1,7 @@
 //! What the replicas' evidence says about the installations in progress.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use kiroa_state_service::{Installation, ReplicaEvidence};
 use kiroa_types::NodeId;
 
@@ -14,6 +16,46 @@ pub struct BlockedCopy {
     receiver: NodeId,
     source_node: NodeId,
     file_name: String,
+}
+
+/// Time for which a replica that must copy blocks may neither receive nor write anything.
+const COPY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A replica that has not finished its installation, and gets nothing from its sources.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{0} has received nothing from the other replicas of its partition for {COPY_TIMEOUT:?}. Its host may \
+     lack their addresses or a route to them: copy its current bundle there, or repair the network, or \
+     pass --exclude {0}"
+)]
+pub struct StalledCopy(NodeId);
+
+/// The progress of the replicas that copy from their sources.
+#[derive(Default)]
+pub struct CopyProgress {
+    /// For each replica, the bytes that it has received, and when it was last seen to advance.
+    receivers: BTreeMap<NodeId, (u64, Duration)>,
+}
+
+impl CopyProgress {
+    /// Records that `receiver` had `evidence` and had received `byte_count` bytes at time `now`. Fails
+    /// if it has been idle for 20 s. A replica that writes or hashes does not report itself as detached.
+    pub fn record_sample(
+        &mut self,
+        now: Duration,
+        receiver: NodeId,
+        evidence: &ReplicaEvidence,
+        byte_count: u64,
+    ) -> Result<(), StalledCopy> {
+        let last = self.receivers.entry(receiver).or_insert((byte_count, now));
+        if !evidence.is_detached || last.0 != byte_count {
+            *last = (byte_count, now);
+        }
+        match now - last.1 < COPY_TIMEOUT {
+            true => Ok(()),
+            false => Err(StalledCopy(receiver)),
+        }
+    }
 }
 
 /// Returns whether the replica with `evidence` has finished `installation`.

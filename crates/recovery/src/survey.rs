@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiroa_protocol::VotingStatus;
 use kiroa_state_service::ReplicaEvidence;
 use kiroa_storage::CommittedHeader;
 use kiroa_types::{
-    ClusterMembers, Header, HistoryId, LayoutPhase, MembershipRecord, NodeId, RecordPosition,
-    StateVersion, VoterAnswer,
+    ClusterMembers, Header, HistoryId, LayoutPhase, MembershipRecord, NodeId, PartitionTarget,
+    QuorumBasis, RecordPosition, StateVersion, VoterAnswer,
 };
 
 use crate::{Objection, Plan, PlanError};
@@ -40,6 +39,8 @@ pub struct Survey {
     history_id: HistoryId,
     /// For each partition, the replicas of this history by index.
     partitions: Vec<BTreeMap<u16, ReplicaEvidence>>,
+    /// The configured replicas of each partition.
+    targets: Vec<PartitionTarget>,
     /// The nodes that run another history. Nothing else of theirs counts.
     pub other_histories: BTreeMap<NodeId, HistoryId>,
     /// Those of them that have installed the surveyed history, but still have the `cluster.toml` of
@@ -63,11 +64,12 @@ pub(crate) fn get_committed_header(evidence: &ReplicaEvidence) -> Option<Header>
 }
 
 impl Survey {
-    /// Returns a survey of `history_id` without answers.
-    pub fn new(history_id: HistoryId, partition_count: u16) -> Self {
+    /// Returns a survey without answers, of the partitions with `targets` in `history_id`.
+    pub fn new(history_id: HistoryId, targets: &[PartitionTarget]) -> Self {
         Self {
             history_id,
-            partitions: vec![BTreeMap::new(); partition_count.into()],
+            partitions: vec![BTreeMap::new(); targets.len()],
+            targets: targets.to_vec(),
             other_histories: BTreeMap::new(),
             outdated_nodes: BTreeSet::new(),
             known_versions: Vec::new(),
@@ -86,7 +88,7 @@ impl Survey {
         answers: impl IntoIterator<Item = (NodeId, ReplicaEvidence)>,
     ) -> Self {
         let [mut targets, mut parents] =
-            [&members.targets, &members.parents].map(|it| Self::new(history_id, it.len() as u16));
+            [&members.targets, &members.parents].map(|it| Self::new(history_id, it));
         let parent_nodes = BTreeSet::from_iter(members.list_parent_nodes());
         for (node, evidence) in answers {
             match parent_nodes.contains(&node) {
@@ -277,7 +279,7 @@ impl Survey {
     pub(crate) fn list_silence_objections(&self) -> Vec<Objection> {
         let is_relevant = |node: &NodeId| match *node {
             NodeId::State { partition, .. } => {
-                self.is_surveyed(*node) && !self.has_quorum_among(partition, |_| true)
+                self.is_surveyed(*node) && self.classify_quorum(partition, |_| true).is_none()
             }
             _ => true,
         };
@@ -287,7 +289,23 @@ impl Survey {
             .iter()
             .copied()
             .filter(|_| self.lacks_successor_quorum());
-        nodes.chain(children).map(Objection::SilentNode).collect()
+        let objections = nodes.chain(children).map(Objection::SilentNode);
+        objections.chain(self.find_layout_objection()).collect()
+    }
+
+    /// A seal needs only a majority of the first parent, so answers without one prove its absence only
+    /// if they are a quorum. Otherwise the children may have taken over, unless all replicas of one of
+    /// them have answered without a serving record.
+    fn find_layout_objection(&self) -> Option<Objection> {
+        let children = self.other_layout.as_ref()?;
+        let lacks_answer = |child| {
+            let mut nodes = self.absent_children.iter();
+            nodes.any(|it| matches!(*it, NodeId::State { partition, .. } if partition == child))
+        };
+        let is_unknown = (0..children.count_partitions()).all(lacks_answer)
+            && !self.lacks_successor_quorum()
+            && self.classify_quorum(0, |_| true).is_none();
+        is_unknown.then(|| Objection::UnknownLayout(self.absent_children.clone()))
     }
 
     /// Returns false for a state node of the other layout of a split.
@@ -301,30 +319,47 @@ impl Survey {
 
     /// Returns whether the replicas of `partition` that can promise an epoch are a quorum.
     pub fn has_quorum(&self, partition: u16) -> bool {
-        self.has_quorum_among(partition, |it| !it.is_detached && !it.is_log_stalled)
-            && !self.lacks_successor_quorum()
+        let basis = self.classify_quorum(partition, |it| !it.is_detached && !it.is_log_stalled);
+        basis.is_some() && !self.lacks_successor_quorum()
     }
 
-    /// Returns whether the replicas of `partition` that `is_counted` accepts are a quorum of its
-    /// latest record, with a member of every majority among those that have state.
-    fn has_quorum_among(&self, partition: u16, is_counted: fn(&ReplicaEvidence) -> bool) -> bool {
-        let replicas = &self.partitions[usize::from(partition)];
-        let Some(record) = self.find_latest_record(partition) else {
-            return false;
+    /// Returns the basis on which the attached replicas of `partition` have every commit, if they do.
+    pub(crate) fn classify_knowledge(&self, partition: u16) -> Option<QuorumBasis> {
+        let is_attached = |evidence: &ReplicaEvidence| !evidence.is_detached;
+        let get_answer = |replica| self.get_answer(partition, replica, is_attached);
+        let record = self.find_latest_record(partition)?;
+        let basis = match record.is_known_to_verified_voters(get_answer) {
+            true => QuorumBasis::Verified,
+            false => self.classify_quorum(partition, is_attached)?,
         };
-        let find_voter = |replica| {
-            let evidence = replicas.get(&replica);
-            evidence.filter(|it| is_counted(it) && it.voting_status != VotingStatus::Loading)
-        };
-        let lacks_state = |replica| find_voter(replica).is_none_or(|it| it.record.is_none());
-        let get_answer = |replica| match find_voter(replica) {
-            None => VoterAnswer::Silent,
-            Some(it) if it.voting_status == VotingStatus::Voting => VoterAnswer::Verified,
-            Some(it) => VoterAnswer::Unverified {
-                min_tolerance: it.min_tolerance,
-            },
-        };
-        record.has_quorum(get_answer) && !record.list_sets().any(|it| it.has_majority(lacks_state))
+        (!self.lacks_successor_quorum()).then_some(basis)
+    }
+
+    /// Returns the basis if the replicas of `partition` that `is_counted` accepts are a quorum of its
+    /// latest record.
+    fn classify_quorum(
+        &self,
+        partition: u16,
+        is_counted: fn(&ReplicaEvidence) -> bool,
+    ) -> Option<QuorumBasis> {
+        let get_answer = |replica| self.get_answer(partition, replica, is_counted);
+        let record = self.find_latest_record(partition)?;
+        self.targets[usize::from(partition)].classify_quorum(record, get_answer)
+    }
+
+    fn get_answer(
+        &self,
+        partition: u16,
+        replica: u16,
+        is_counted: fn(&ReplicaEvidence) -> bool,
+    ) -> VoterAnswer {
+        let evidence = self.find_evidence(NodeId::State { partition, replica });
+        evidence
+            .filter(|it| is_counted(it))
+            .map_or(VoterAnswer::Silent, |it| {
+                let has_log = it.record.is_some() && !it.headers.is_empty();
+                it.voting_status.to_answer(has_log, it.min_tolerance)
+            })
     }
 
     /// Lists the nodes of histories that may be later than the surveyed one, and fails if one is

@@ -14,8 +14,12 @@ pub struct PartitionTarget {
     pub spares: BTreeSet<u16>,
     /// Indexes of the replicas that the operator has removed, and that a record may still need.
     pub leaving: BTreeSet<u16>,
+    /// For each of `leaving` that a decrease has removed, the revision of `cluster.toml` that did so.
+    pub removal_revisions: BTreeMap<u16, u64>,
     /// The zone of each replica, or its host in a cluster without zones.
     pub zones: BTreeMap<u16, String>,
+    /// Whether a recovery has started the history, possibly without most replicas of `set`.
+    pub is_recovered: bool,
 }
 
 impl PartitionTarget {
@@ -25,7 +29,9 @@ impl PartitionTarget {
             set: VoterSet::new(voters),
             spares: BTreeSet::new(),
             leaving: BTreeSet::new(),
+            removal_revisions: BTreeMap::new(),
             zones: BTreeMap::new(),
+            is_recovered: false,
         }
     }
 

@@ -16,6 +16,7 @@ mod ids;
 pub mod limits;
 mod membership;
 mod packed;
+mod quorum;
 mod rules;
 mod run;
 mod runtime;
@@ -45,10 +46,11 @@ pub use ids::{
     AttemptId, Header, NodeId, ParseNodeIdError, PartitionId, Partitioning, SessionId,
     StateVersion, SubtreeRoot, Topology,
 };
-pub use membership::{LayoutPhase, MembershipRecord, RecordPosition, VoterAnswer, VoterSet};
+pub use membership::{LayoutPhase, MembershipRecord, RecordPosition, VoterSet};
 pub use packed::{
     KeyList, PackedError, Update, UpdateList, UpdateListBuilder, ValueList, ValueListBuilder,
 };
+pub use quorum::{QuorumBasis, VoterAnswer};
 pub use rules::{ParseRulesError, Rules, RulesDigest, RulesMismatch};
 pub use run::{ParsedRun, Run, RunDescriptor, compose_batch_digests};
 pub use runtime::{

@@ -1,22 +1,8 @@
-//! The membership of one partition, and its quorum rules.
+//! The membership of one partition.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-
-/// How a voter answered one round of heartbeats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum VoterAnswer {
-    /// It did not answer.
-    Silent,
-    /// Its disk may be old or empty.
-    Unverified {
-        /// The lower bound on the tolerance in the voter's `cluster.toml`.
-        min_tolerance: u16,
-    },
-    /// It has forgotten nothing that a commit relies on.
-    Verified,
-}
 
 /// The voters of a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,26 +35,6 @@ impl VoterSet {
     pub fn has_majority(&self, predicate: impl Fn(u16) -> bool) -> bool {
         let matches = self.voters.iter().filter(|&&voter| predicate(voter));
         matches.count() >= self.get_majority_size()
-    }
-
-    /// Returns whether the answers share with each majority a voter that has forgotten nothing.
-    pub fn has_quorum(&self, get_answer: impl Fn(u16) -> VoterAnswer) -> bool {
-        let (mut silent_count, mut unverified_count) = (0, 0);
-        let mut tolerance = self.tolerance;
-        for &voter in &self.voters {
-            match get_answer(voter) {
-                VoterAnswer::Silent => silent_count += 1,
-                VoterAnswer::Unverified { min_tolerance } => {
-                    unverified_count += 1;
-                    // An old disk can hold a set from before an increase of the tolerance.
-                    tolerance = tolerance.max(min_tolerance);
-                }
-                VoterAnswer::Verified => {}
-            }
-        }
-        let majority_size = self.get_majority_size();
-        self.voters.len() - silent_count >= majority_size
-            && silent_count + usize::from(tolerance).min(unverified_count) < majority_size
     }
 }
 
@@ -177,11 +143,6 @@ impl MembershipRecord {
     pub fn has_majority(&self, predicate: impl Fn(u16) -> bool) -> bool {
         self.list_sets().all(|set| set.has_majority(&predicate))
     }
-
-    /// Returns whether the answers are a [quorum](VoterSet::has_quorum) of each set.
-    pub fn has_quorum(&self, get_answer: impl Fn(u16) -> VoterAnswer) -> bool {
-        self.list_sets().all(|set| set.has_quorum(&get_answer))
-    }
 }
 
 /// Orders the [`MembershipRecord`]s of one partition.
@@ -193,59 +154,4 @@ pub struct RecordPosition {
     pub epoch: u64,
     /// As [`MembershipRecord::sequence`].
     pub sequence: u64,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// `answers` has a character for each voter: `v` is verified, `-` is silent, and a digit is
-    /// unverified with that `min_tolerance`.
-    fn parse_answer(answers: &str, voter: u16) -> VoterAnswer {
-        match answers.as_bytes()[usize::from(voter)] {
-            b'v' => VoterAnswer::Verified,
-            b'-' => VoterAnswer::Silent,
-            digit => VoterAnswer::Unverified {
-                min_tolerance: (digit - b'0').into(),
-            },
-        }
-    }
-
-    #[test]
-    fn quorum_shares_a_correct_voter_with_each_majority() {
-        for (answers, tolerance, expected) in [
-            ("vv-", 1, true),
-            ("v0-", 1, false),
-            ("000", 1, true),
-            ("00", 1, true),
-            ("v-", 1, false),
-            ("000-", 1, true),
-            ("vv--", 1, false),
-            ("vvv--", 2, true),
-            ("vv00-", 2, false),
-            ("0", 0, true),
-            ("1", 0, false),
-        ] {
-            let set = VoterSet {
-                tolerance,
-                ..VoterSet::new(0..answers.len() as u16)
-            };
-            let has_quorum = set.has_quorum(|voter| parse_answer(answers, voter));
-            assert_eq!(has_quorum, expected, "{answers} at tolerance {tolerance}");
-        }
-    }
-
-    #[test]
-    fn joint_record_needs_both_sets() {
-        let record = MembershipRecord {
-            next_set: Some(VoterSet::new(2..5)),
-            ..MembershipRecord::new(1, 0, VoterSet::new(0..3))
-        };
-        for (answers, expected) in [("vv---", false), ("---vv", false), ("-vvv-", true)] {
-            let get_answer = |voter| parse_answer(answers, voter);
-            assert_eq!(record.has_quorum(get_answer), expected, "{answers}");
-            let is_verified = |voter| get_answer(voter) == VoterAnswer::Verified;
-            assert_eq!(record.has_majority(is_verified), expected, "{answers}");
-        }
-    }
 }

@@ -142,7 +142,7 @@ impl Fixture {
 
     /// Waits until `kiroa status` fails with an error that contains `cause`.
     #[track_caller]
-    fn wait_for_refusal(&self, cause: &str) {
+    pub(crate) fn wait_for_refusal(&self, cause: &str) {
         wait_until(&format!("the status reports {cause:?}"), || {
             let output = self.create_command("status").output().unwrap();
             !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(cause)

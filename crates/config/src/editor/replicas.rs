@@ -12,6 +12,8 @@ use crate::{
 
 /// The most replicas that [`ClusterEditor::set_replica_count`] accepts.
 const MAX_TARGET_REPLICAS: u16 = 5;
+/// The first protocol whose programs read [`TargetTable::removals`].
+const REMOVALS_PROTOCOL_VERSION: u16 = 7;
 
 impl ClusterEditor {
     /// Adds an address and a certificate for an index that `partition` has never had, and returns
@@ -167,6 +169,9 @@ impl ClusterEditor {
                 .expect("`replica_count` is positive");
             table.replicas.remove(&replica);
             table.leaving.insert(replica);
+            if config.protocol_version >= REMOVALS_PROTOCOL_VERSION {
+                table.removals.push((replica, config.revision + 1));
+            }
         }
         let kept_count = table.replicas.len();
         let candidates = Vec::from_iter(hosts.iter().map(String::as_str));
@@ -294,6 +299,7 @@ impl ClusterEditor {
         let config = &mut self.cluster.config;
         for (partition, table) in (0..).zip(&mut config.targets) {
             table.moves.clear();
+            table.removals.clear();
             for replica in std::mem::take(&mut table.leaving) {
                 config.nodes.remove(&NodeId::State { partition, replica });
             }

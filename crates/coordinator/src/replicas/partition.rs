@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use kiroa_protocol::{PartitionReplicas, ReplicaStatus, Timestamp};
-use kiroa_types::{MembershipRecord, NodeId, PartitionTarget, RecordPosition, VoterSet};
-
-use super::{
-    Replica, has_state,
-    quorums::{QuorumBasis, classify_quorum},
+use kiroa_types::{
+    MembershipRecord, NodeId, PartitionTarget, QuorumBasis, RecordPosition, VoterAnswer, VoterSet,
 };
+
+use super::{Replica, has_log, has_state};
 
 /// Answers that are a quorum of the latest record among them.
 pub(crate) struct Quorum<'a> {
@@ -147,6 +146,19 @@ impl Partition {
             .max_by_key(|record| record.get_position())
     }
 
+    fn classify_quorum<'a>(
+        &'a self,
+        record: &MembershipRecord,
+        get_status: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
+    ) -> Option<QuorumBasis> {
+        self.target.classify_quorum(record, |index| {
+            let status = self.find_replica(index).and_then(&get_status);
+            status.map_or(VoterAnswer::Silent, |it| {
+                it.voting_status.to_answer(has_log(it), it.min_tolerance)
+            })
+        })
+    }
+
     /// Returns the quorum that the answers form, if any. Every quorum of a replaced set reveals a
     /// later record, so only the latest one can have a quorum that counts (P3).
     pub(crate) fn find_quorum<'a>(
@@ -154,7 +166,7 @@ impl Partition {
         get_answer: impl Fn(&'a Replica) -> Option<&'a ReplicaStatus>,
     ) -> Option<Quorum<'a>> {
         let record = self.find_latest_record(&get_answer)?;
-        let basis = classify_quorum(record, |voter| get_answer(self.find_replica(voter)?))?;
+        let basis = self.classify_quorum(record, &get_answer)?;
         Some(Quorum { record, basis })
     }
 
@@ -170,13 +182,12 @@ impl Partition {
         min_sequence: u64,
     ) -> Option<QuorumBasis> {
         let classify_round = |sequence| {
-            classify_quorum(&self.record, |voter| {
-                let replica = self.find_replica(voter)?;
+            self.classify_quorum(&self.record, |replica| {
                 let status = replica.get_confirmation(epoch, sequence);
                 status.filter(|_| replica.first_sequence() <= sequence)
             })
         };
-        let first_sequences = self.members().iter().map(Replica::first_sequence);
+        let first_sequences = self.replicas.iter().map(Replica::first_sequence);
         let later_rounds = first_sequences.filter(|&sequence| sequence > min_sequence);
         let rounds = later_rounds.chain([min_sequence]);
         rounds.filter_map(classify_round).min()

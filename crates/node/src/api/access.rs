@@ -44,8 +44,11 @@ const QUERY_PATHS: &[&str] = &[
     "/grpc.reflection.",
     METRICS_PATH,
 ];
-/// What backup credentials permit besides.
-const BACKUP_PATH: &str = "/kiroa.v1.State/GetSnapshotPiece";
+/// What backup credentials permit besides. `Recover` itself restricts them to reading the evidence.
+const BACKUP_PATHS: &[&str] = &[
+    "/kiroa.v1.State/GetSnapshotPiece",
+    "/kiroa.v1.State/Recover",
+];
 /// Bound on the open calls of one backup client, each of which buffers a piece of megabytes.
 const MAX_BACKUP_CALLS: usize = 16;
 /// Bound on the open calls of one query client, each of which buffers a request or a response.
@@ -128,7 +131,7 @@ impl ClientAccess {
         };
         let is_permitted = match self.role {
             ClientRole::Admin => true,
-            ClientRole::Backup if path == BACKUP_PATH => true,
+            ClientRole::Backup if BACKUP_PATHS.contains(&path) => true,
             ClientRole::Backup | ClientRole::Query => QUERY_PATHS.iter().any(is_match),
         };
         if is_permitted {
@@ -235,7 +238,8 @@ pub(super) async fn guard_request(
         Ok(permits) => permits,
         Err(status) => return refuse_request(path, status),
     };
-    let (request, _reservation) = access.client.runs.limit_run(limit_body(request));
+    let (mut request, _reservation) = access.client.runs.limit_run(limit_body(request));
+    request.extensions_mut().insert(access.client.role);
     let mut response = next.run(request).await;
     let permits = Arc::new((
         permits,

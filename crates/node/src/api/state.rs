@@ -10,8 +10,9 @@ use kiroa_api::{
         state_server::{State, StateServer},
     },
 };
+use kiroa_config::ClientRole;
 use kiroa_protocol::{ReadRefusal, api::ApiError};
-use kiroa_state_service::{Replica, ReplicaRequest, ReplicaResponse};
+use kiroa_state_service::{RecoveryRequest, Replica, ReplicaRequest, ReplicaResponse};
 use serde::{Serialize, de::DeserializeOwned};
 use tonic::{Request, Response, Status, service::Routes};
 
@@ -90,12 +91,19 @@ impl State for Service<Replica> {
         &self,
         request: Request<proto::RecoverRequest>,
     ) -> Result<Response<proto::RecoverResponse>, Status> {
+        let is_admin = request.extensions().get() == Some(&ClientRole::Admin);
         let request = request.into_inner();
-        let step = ReplicaRequest::Recovery(decode_payload(&request.payload, "recovery")?);
-        // A recovery may run without a coordinator, so behind NAT no peer would dial this replica.
-        let transport = &self.driver.resources.transport;
-        drop(transport.check_dialed_generation(request.generation));
-        match self.run_command(step, 0).await? {
+        let step = decode_payload(&request.payload, "recovery");
+        if is_admin {
+            // A recovery may run without a coordinator, so behind NAT no peer would dial this replica.
+            let transport = &self.driver.resources.transport;
+            drop(transport.check_dialed_generation(request.generation));
+        } else if !matches!(step, Ok(RecoveryRequest::GetEvidence)) {
+            return Err(Status::permission_denied(
+                "a step of a recovery needs the admin credentials, not the backup credentials",
+            ));
+        }
+        match self.run_command(ReplicaRequest::Recovery(step?), 0).await? {
             Ok(ReplicaResponse::Evidence(evidence)) => Ok(Response::new(proto::RecoverResponse {
                 payload: encode_payload(&evidence)?,
             })),

@@ -362,6 +362,15 @@ impl ExportSource {
         Ok(survey)
     }
 
+    /// Returns whether a running coordinator can be expected to decide what `survey` leaves open, as
+    /// during a change of leader.
+    fn is_election_expected(&self, survey: &Survey) -> bool {
+        let plan = plan_export(survey, self.options.exact_height.unwrap_or(u64::MAX));
+        let is_undecided = |it: &Objection| matches!(it, Objection::UndecidedBlocks { .. });
+        plan.is_ok_and(|it| !it.objections.is_empty() && it.objections.iter().all(is_undecided))
+            && self.runtime.block_on(self.client.get_status()).is_ok()
+    }
+
     /// Fails unless the operator accepts `objections`.
     fn check_objections(&self, objections: &[Objection]) -> Result<(), SnapshotError> {
         if objections.is_empty() || self.options.is_loss_accepted {
@@ -409,7 +418,7 @@ impl ExportSource {
             }
         }
         self.check_objections(&plan.objections)?;
-        for objection in plan.objections.iter().chain(&plan.warnings) {
+        for objection in &plan.objections {
             report_line(&format!("warning: {objection}"));
         }
         for (preferred, replica) in self.preferred_replicas.iter().zip(plan.sources) {
@@ -421,14 +430,20 @@ impl ExportSource {
 
 impl PieceSource for ExportSource {
     fn find_target(&self) -> Result<ExportTarget, SnapshotError> {
-        if let Some(height) = self.query_leader_height()? {
-            return self.follow_leader(height);
-        }
-        let survey = self.runtime.block_on(self.survey_cluster())?;
-        // The answers of a survey are inconsistent if blocks have committed during it.
-        match self.query_leader_height()? {
-            Some(height) => self.follow_leader(height),
-            None => self.select_target(&survey),
+        let (start, mut survey) = (Instant::now(), None);
+        // The leader is also queried after a survey, whose answers are inconsistent if blocks have
+        // committed during it.
+        loop {
+            if let Some(height) = self.query_leader_height()? {
+                return self.follow_leader(height);
+            }
+            if let Some(survey) = &survey {
+                if start.elapsed() >= self.options.timeout || !self.is_election_expected(survey) {
+                    return self.select_target(survey);
+                }
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            survey = Some(self.runtime.block_on(self.survey_cluster())?);
         }
     }
 

@@ -14,7 +14,8 @@ use kiroa_types::{HistoryId, NodeId};
 
 use super::surveyor::{POLL_INTERVAL, Surveyor, send_recovery_request};
 use crate::{
-    Consent, Plan, PlanError, RecoveryError, Survey, find_blocked_copy, is_installed, plan_recovery,
+    Consent, CopyProgress, Plan, PlanError, RecoveryError, Survey, find_blocked_copy, is_installed,
+    plan_recovery,
 };
 
 /// Limit on the wait for a majority of each partition to start.
@@ -142,12 +143,14 @@ impl Recovery {
     }
 
     /// Repeats `installations` until all have finished. A copy of a large state can take any time,
-    /// so only the failure of a replica or lasting damage of its sources ends the wait.
+    /// so only the failure of a replica, lasting damage of its sources or a lack of progress ends
+    /// the wait.
     async fn install_history(
         &self,
         installations: &[(NodeId, Installation)],
     ) -> Result<(), RecoveryError> {
         let (mut unblocked_at, mut last_height_sum) = (Instant::now(), 0);
+        let (start, mut progress) = (Instant::now(), CopyProgress::default());
         loop {
             let calls = installations.iter().map(async |(node, installation)| {
                 let request = RecoveryRequest::Install(installation.clone().into());
@@ -158,6 +161,13 @@ impl Recovery {
             let is_finished = |(node, installation): &_| is_installed(installation, &answers[node]);
             if installations.iter().all(is_finished) {
                 return Ok(());
+            }
+            for (node, _) in installations.iter().filter(|it| !is_finished(it)) {
+                // A replica whose diagnostics fail gives no sample, but still fails the next request.
+                if let Ok(diagnostics) = self.client.get_diagnostics(*node, None).await {
+                    let byte_count = diagnostics.sum_values("catch_up_bytes");
+                    progress.record_sample(start.elapsed(), *node, &answers[node], byte_count)?;
+                }
             }
             // A replica that still applies blocks may become an intact source.
             let watermarks = answers.values().filter_map(|it| it.headers.last());

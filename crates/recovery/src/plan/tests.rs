@@ -1,8 +1,8 @@
 use kiroa_state_service::DurableBlock;
-use kiroa_types::{BuildId, Hash, SubtreeRoot, VoterAnswer};
+use kiroa_types::{BuildId, ClusterMembers, Hash, PartitionTarget, SubtreeRoot, VoterAnswer};
 
 use super::*;
-use crate::KnownVersion;
+use crate::{CopyProgress, KnownVersion, plan_export};
 
 const HISTORY_ID: HistoryId = HistoryId(Hash::ZERO);
 const OTHER_ROOT: SubtreeRoot = SubtreeRoot::Internal(Hash([7; 32]));
@@ -70,7 +70,8 @@ fn create_rebuilt_log(log_epoch: u64) -> ReplicaEvidence {
 }
 
 fn create_survey(partitions: &[&[ReplicaEvidence]]) -> Survey {
-    let mut survey = Survey::new(HISTORY_ID, partitions.len() as u16);
+    let targets = vec![PartitionTarget::new(0..3); partitions.len()];
+    let mut survey = Survey::new(HISTORY_ID, &targets);
     for (partition, &replicas) in (0..).zip(partitions) {
         for (replica, evidence) in (0..).zip(replicas) {
             survey.add_evidence(NodeId::State { partition, replica }, evidence.clone());
@@ -312,7 +313,7 @@ fn blocks_of_another_history_never_count_whatever_their_epoch() {
     let current_id = HISTORY_ID.derive_child([1; 16]);
     let sibling_id = HISTORY_ID.derive_child([2; 16]);
     for (other_id, expected_objection_count) in [(HISTORY_ID, 0), (sibling_id, 1)] {
-        let mut survey = Survey::new(current_id, 1);
+        let mut survey = Survey::new(current_id, &[PartitionTarget::new(0..3)]);
         let logs = [
             (current_id, create_log(1, "a", 1)),
             (other_id, create_log(9, "abc", 3)),
@@ -347,5 +348,98 @@ fn voter_that_is_detached_or_whose_log_write_hangs_is_no_part_of_a_quorum() {
         (logs[0].is_detached, logs[0].is_log_stalled) = (is_detached, is_log_stalled);
         let has_quorum = create_survey(&[&logs]).has_quorum(0);
         assert_eq!(has_quorum, !is_detached && !is_log_stalled);
+    }
+}
+
+fn name_replica(partition: u16, replica: u16) -> NodeId {
+    NodeId::State { partition, replica }
+}
+
+fn create_verified_log(chain: &str, committed_height: usize) -> ReplicaEvidence {
+    ReplicaEvidence {
+        voting_status: VotingStatus::Voting,
+        ..create_log(1, chain, committed_height)
+    }
+}
+
+#[test]
+fn half_of_four_voters_being_empty_is_no_quorum_as_in_an_election() {
+    let log = ReplicaEvidence {
+        record: Some(MembershipRecord::new(1, 0, VoterSet::new(0..4))),
+        ..create_log(1, "a", 1)
+    };
+    for (third, expected) in [(log.clone(), true), (create_empty_replica(), false)] {
+        let replicas = [log.clone(), log.clone(), third, create_empty_replica()];
+        assert_eq!(create_survey(&[&replicas]).has_quorum(0), expected);
+    }
+}
+
+#[test]
+fn absent_children_are_an_objection_unless_a_quorum_of_the_first_parent_has_no_seal_p3() {
+    let members = ClusterMembers {
+        revision: 1,
+        coordinators: vec![0],
+        shards: vec![0],
+        targets: vec![PartitionTarget::new([1000]); 2],
+        parents: vec![PartitionTarget::new(0..3)],
+        min_tolerance: 0,
+    };
+    let children = vec![name_replica(0, 1000), name_replica(1, 1000)];
+    for (parent_count, expected) in [(1, Some(Objection::UnknownLayout(children))), (2, None)] {
+        let answers =
+            (0..parent_count).map(|it| (name_replica(0, it), create_verified_log("a", 1)));
+        let survey = Survey::from_answers(HISTORY_ID, &members, answers);
+        let objections = plan_recovery(&survey, 1).unwrap().objections;
+        assert_eq!(objections, Vec::from_iter(expected.clone()));
+        let objections = plan_export(&survey, u64::MAX).unwrap().objections;
+        assert_eq!(objections.first(), expected.as_ref());
+    }
+}
+
+#[test]
+fn export_from_verified_replicas_needs_a_quorum_unless_it_has_its_height_p3() {
+    for (replica_count, max_height, expected) in [
+        (1, u64::MAX, Some(Objection::NoQuorum(0))),
+        (1, 2, None),
+        (2, u64::MAX, None),
+    ] {
+        let survey = create_survey(&[&vec![create_verified_log("ab", 2); replica_count]]);
+        let objections = plan_export(&survey, max_height).unwrap().objections;
+        assert_eq!(objections, Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn export_below_a_durable_block_is_an_objection_unless_that_height_was_requested_p3() {
+    let survey = create_survey(&[&vec![create_verified_log("ab", 1); 3]]);
+    let expected = Objection::UndecidedBlocks {
+        committed_height: 1,
+        durable_height: 2,
+    };
+    assert_eq!(
+        plan_export(&survey, u64::MAX).unwrap().objections,
+        [expected]
+    );
+    assert_eq!(plan_export(&survey, 1).unwrap().objections, []);
+}
+
+#[test]
+fn copy_is_stalled_after_20_seconds_without_a_received_byte_or_a_write() {
+    let mut progress = CopyProgress::default();
+    for (second, byte_count, is_detached, is_stalled) in [
+        (0, 0, true, false),
+        (19, 0, true, false),
+        (30, 5, true, false),
+        (90, 5, false, false),
+        (109, 5, true, false),
+        (110, 5, true, true),
+    ] {
+        let evidence = ReplicaEvidence {
+            is_detached,
+            ..create_empty_replica()
+        };
+        let now = std::time::Duration::from_secs(second);
+        let result = progress.record_sample(now, name_replica(0, 2), &evidence, byte_count);
+        assert_eq!(result.is_err(), is_stalled, "second {second}");
     }
 }

@@ -271,6 +271,9 @@ impl World<'_> {
         self.network.clear_archives();
         let mut next = self.get_latest_revision().clone();
         (next.history_id, next.members.min_tolerance) = (*history_id, plan.get_min_tolerance());
+        for target in (next.members.targets.iter_mut()).chain(&mut next.members.parents) {
+            target.is_recovered = true;
+        }
         self.publish_targets(next, &NodeSet::Complement(nodes.into()), end);
         Ok(())
     }

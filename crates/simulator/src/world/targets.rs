@@ -143,6 +143,8 @@ impl World<'_> {
             let leaving = replicas.split_off(replicas.len().min(count.into()));
             replicas.resize_with(count.into(), || next.allocate_replica(partition));
             let target = &mut next.members.targets[partition];
+            let revision = self.revisions.len() as u64;
+            (target.removal_revisions).extend(leaving.iter().map(|&it| (it, revision)));
             target.leaving.extend(leaving);
             target.set = VoterSet::new(replicas);
         }

@@ -321,9 +321,11 @@ fn wait_names_a_new_replica_that_does_not_run_and_raises_no_tolerance() {
         fixture.cluster.config
     );
     fixture.supervisor.restart_node(get_replica(0)).unwrap();
-    fixture.submit_prefix(2);
+    // The restarted disk may be old, and the silent replica may have committed with the current one.
+    fixture.wait_for_refusal("state-0-2 does not answer");
     fixture.complete_change("set-replicas 1");
     fixture.wait_for_voters(&[0]);
+    fixture.submit_prefix(2);
 }
 
 #[test]
@@ -384,4 +386,86 @@ fn agreement_records_the_root_of_a_partition_whose_replica_has_moved() {
     let mut record = create_command("agreement record --blocks 1 --transactions 10 --dir");
     let lines = parse_lines(&run_successfully(record.arg(&fixture.cluster.directory)));
     assert!(lines[0]["partition_roots"][0].is_string(), "{}", lines[0]);
+}
+
+/// Returns a stopped cluster that grew from one replica to three and committed height 3. `state-0-0`
+/// has its disk from before, at height 1. Also returns the `cluster.toml` of that time.
+fn restore_disk_after_increase(is_complete: bool) -> (Fixture, String) {
+    let mut fixture = start_cluster(1);
+    let old_config = fixture.cluster.config.to_toml();
+    let data = fixture.cluster.get_data_directory(get_replica(0));
+    let copy = fixture.directory.path().join("copy");
+    fixture.supervisor.kill_node(get_replica(0)).unwrap();
+    copy_directory(&data, &copy);
+    fixture.supervisor.start_node(get_replica(0)).unwrap();
+    let added_nodes = fixture.change_cluster("set-replicas 3");
+    fixture.supervisor.start_nodes(added_nodes).unwrap();
+    fixture.wait_for_voters(&[0, 1, 2]);
+    if is_complete {
+        fixture.wait_for_change();
+    }
+    fixture.submit_prefix(3);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    copy_directory(&copy, &data);
+    (fixture, old_config)
+}
+
+fn list_first_host() -> [NodeId; 3] {
+    [NodeId::Coordinator(0), NodeId::Shard(0), get_replica(0)]
+}
+
+#[test]
+fn p3_old_disk_does_not_elect_alone_during_an_increase_or_after_a_cancelled_decrease() {
+    for is_decrease_cancelled in [false, true] {
+        let (mut fixture, _) = restore_disk_after_increase(is_decrease_cancelled);
+        let mut nodes = list_first_host().to_vec();
+        if is_decrease_cancelled {
+            fixture.change_cluster("set-replicas 1");
+            nodes.extend(fixture.change_cluster("set-replicas 3"));
+        }
+        assert_eq!(fixture.cluster.config.min_tolerance, 0);
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.wait_for_refusal("state-0-0 has restarted and is not verified, state-0-1 does not");
+        fixture
+            .supervisor
+            .start_nodes([1, 2].map(get_replica))
+            .unwrap();
+        fixture.assert_height(3);
+    }
+}
+
+/// Returns a cluster of which only a restored host runs, and a client's bundle from after the increase.
+fn restore_host_after_increase() -> (Fixture, std::path::PathBuf) {
+    let (mut fixture, old_config) = restore_disk_after_increase(true);
+    fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
+    let bundle = crate::uploads::create_cut_off_bundle(&fixture, &[]);
+    fs::write(fixture.cluster.directory.join("cluster.toml"), old_config).unwrap();
+    fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
+    fixture.start_all_nodes();
+    (fixture, bundle)
+}
+
+#[test]
+fn p3_client_with_the_current_bundle_refuses_a_host_that_was_restored_from_before_an_increase() {
+    let (fixture, bundle) = restore_host_after_increase();
+    let mut submit = create_command("submit --timeout 1s --dir");
+    submit.arg(bundle).arg("--blocks");
+    submit.arg(fixture.vector.directory.join("blocks.bin"));
+    wait_until("the client names the cause", || {
+        let output = submit.output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("restore of a whole host")
+    });
+}
+
+/// Neither the host nor its own client can tell the restore from a restart before the increase.
+#[test]
+#[should_panic(expected = "known issue: a restored host leads at height 1 of 3")]
+fn p3_host_that_was_restored_from_before_an_increase_does_not_lead() {
+    let (fixture, _) = restore_host_after_increase();
+    let height = &fixture.get_status()["committed_height"];
+    assert!(
+        height == 3,
+        "known issue: a restored host leads at height {height} of 3"
+    );
 }

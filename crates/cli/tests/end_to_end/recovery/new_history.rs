@@ -89,8 +89,10 @@ impl Fixture {
     /// Detaches `replicas` as `kiroa recover` does, and stops after `installation_count` of them.
     pub(super) fn interrupt_recovery(&self, replicas: &[NodeId], installation_count: usize) {
         let config = self.read_config();
-        let partition_count = config.topology.partitioning.partition_count();
-        let mut survey = Survey::new(config.history_id, partition_count);
+        let mut survey = Survey::new(
+            config.history_id,
+            &self.read_config().list_members().targets,
+        );
         for &node in replicas {
             let ReplicaEvidence { incarnation, .. } =
                 self.run_step(node, &RecoveryRequest::GetEvidence, |it| {

@@ -4,7 +4,7 @@ use kiroa_types::NodeId;
 
 use super::{Files, REPLICATED, name_replica};
 use crate::{
-    fixture::{Fixture, assert_refused, wait_until},
+    fixture::{Fixture, assert_refused, create_command, parse_lines, run_successfully, wait_until},
     snapshot::{ExportedFile, create_export_command},
 };
 
@@ -317,7 +317,7 @@ fn recover_shows_the_evidence_and_starts_a_history_only_after_a_confirmation() {
         is_success && output.contains("empty data directories: state-0-2."),
         "{output}"
     );
-    crate::fixture::run_successfully(&mut fixture.create_command("status --wait 60s"));
+    run_successfully(&mut fixture.create_command("status --wait 60s"));
     fixture.submit_prefix(10);
     assert!(
         run_recover(&fixture, "", "")
@@ -369,7 +369,7 @@ fn clean_restart_of_a_second_host_does_not_halt_the_cluster_but_its_copy_cannot_
     fixture.supervisor.stop_nodes(host).unwrap();
     let copy = fixture.stop_and_read_files(SURVIVORS[1]);
     fixture.supervisor.start_nodes(host).unwrap();
-    crate::fixture::run_successfully(&mut fixture.create_command("status --wait 60s"));
+    run_successfully(&mut fixture.create_command("status --wait 60s"));
     fixture.submit_prefix(8);
     // The demoted replica and the copy are two of three, and both lack the last blocks.
     fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
@@ -380,4 +380,24 @@ fn clean_restart_of_a_second_host_does_not_halt_the_cluster_but_its_copy_cannot_
     fixture.wait_for_refusal("state-0-1 has restarted and is not verified");
     fixture.supervisor.start_node(SURVIVORS[0]).unwrap();
     fixture.assert_height(8);
+}
+
+#[test]
+fn backup_credentials_export_without_a_coordinator() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(3);
+    fixture.wait_for_logged_header(SURVIVORS[0], 3);
+    run_successfully(&mut fixture.create_command("credentials add saver --role backup"));
+    run_successfully(&mut fixture.create_command("cluster wait"));
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    let mut export = create_command("snapshot export --json --dir");
+    export.arg(fixture.cluster.get_client_bundle("saver"));
+    export
+        .arg("--file")
+        .arg(fixture.directory.path().join("state.snapshot"));
+    let lines = parse_lines(&run_successfully(&mut export));
+    assert_eq!(lines[0]["height"], 3);
 }

@@ -22,14 +22,25 @@ fn election_needs_a_quorum_of_the_latest_reported_record() {
 
 #[test]
 fn restored_sole_voter_does_not_elect_alone_after_an_increase_of_the_tolerance() {
-    for min_tolerance in [0, 1] {
-        let mut fixture = Fixture::new("u--");
+    // `min_tolerance` is 0 until the increase is complete. If the other replicas are empty, it has not
+    // reached the records.
+    for (replicas, min_tolerance, is_elected) in [
+        ("u--", 0, false),
+        ("u--", 1, false),
+        ("uee", 0, true),
+        ("uee", 1, false),
+    ] {
+        let mut fixture = Fixture::new(replicas);
         fixture.update_replica(0, |status| {
             status.record.as_mut().unwrap().set = VoterSet::new([0]);
             status.min_tolerance = min_tolerance;
         });
         fixture.run_milliseconds(3000);
-        assert_eq!(fixture.is_active(), min_tolerance == 0);
+        assert_eq!(
+            fixture.is_active(),
+            is_elected,
+            "{replicas} {min_tolerance}"
+        );
     }
 }
 
