@@ -10,8 +10,8 @@ mod scenarios;
 use std::{collections::VecDeque, time::Duration};
 
 use kiroa_protocol::{
-    Build, Input, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId, RulesFence, Stage,
-    Timestamp, VotingStatus,
+    Build, Input, LiveAttempts, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId,
+    RulesFence, Stage, Timestamp, VotingStatus,
     api::{ApiError, Request, Response},
 };
 use kiroa_types::{ClusterMembers, Header, NodeId, StateVersion, Topology};
@@ -568,6 +568,10 @@ impl Machine for Coordinator {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         Some(self.deadline.unwrap_or_default())
+    }
+
+    fn get_live_attempts(&self) -> Option<&LiveAttempts> {
+        Some(self.pipeline.get_live_attempts())
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

@@ -156,6 +156,10 @@ impl<M: Machine> Driver<M> {
         self.process_input(|core, now| core.endpoint.handle_disconnect(now, peer));
     }
 
+    pub(crate) fn handle_partial_frame(self: &Arc<Self>, peer: NodeId) {
+        self.process_input(|core, now| core.endpoint.handle_partial_frame(now, peer));
+    }
+
     pub(crate) fn handle_packet_loss(self: &Arc<Self>) {
         self.process_input(|core, now| core.endpoint.handle_packet_loss(now));
     }

@@ -7,7 +7,7 @@ use kiroa_types::NodeId;
 
 use crate::Timestamp;
 
-/// A transfer without an acknowledgement or a fragment for this long has stopped.
+/// A transfer without an acknowledgement or an arriving byte for this long has stopped.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
 
 /// The bulk data in transit on the link to one reachable peer.
@@ -19,7 +19,7 @@ pub(crate) struct Backlog {
     pub(crate) queued_at: Option<Timestamp>,
     /// When the peer last acknowledged bulk data, while `queued_at` is set.
     pub(crate) delivered_at: Timestamp,
-    /// When the last fragment from the peer arrived, if its message is incomplete.
+    /// When the last bytes from the peer arrived, if their message is incomplete.
     pub(crate) received_at: Option<Timestamp>,
 }
 

@@ -169,6 +169,16 @@ impl Message {
         }
     }
 
+    /// Returns whether no receiver needs the message any more: its attempt has left `live_attempts`, or
+    /// it is a run of a committed block.
+    pub fn is_obsolete(&self, live_attempts: &LiveAttempts) -> bool {
+        match self {
+            Self::Session(envelope) => envelope.is_obsolete(live_attempts),
+            Self::Run(run) => run.height <= live_attempts.committed_height,
+            _ => false,
+        }
+    }
+
     /// Returns whether the message can answer a poll, and the answer to the next one replaces it.
     pub(crate) fn is_poll_reply(&self) -> bool {
         matches!(self, Self::ReplicaStatus(status) | Self::DivergentStatus(_, status)

@@ -69,6 +69,8 @@ pub struct Endpoint<M: Machine> {
     height_limit: HeightLimit,
     link_deadlines: DeadlineTable<NodeId>,
     backlogs: Backlogs,
+    /// The epoch and revision of the live attempts to which the links' queues conform.
+    live_revision: (u64, u64),
     /// Peers whose link may have frames to transmit.
     dirty_peers: BTreeSet<NodeId>,
     effects: VecDeque<Effect<M>>,
@@ -92,6 +94,7 @@ impl<M: Machine> Endpoint<M> {
             height_limit: HeightLimit::default(),
             link_deadlines: DeadlineTable::new(),
             backlogs: Backlogs::default(),
+            live_revision: (0, 0),
             dirty_peers: BTreeSet::new(),
             effects: VecDeque::new(),
             last_input_at: None,
@@ -215,6 +218,11 @@ impl<M: Machine> Endpoint<M> {
         self.update_link(now, peer, |link, context| {
             link.handle_disconnect(now, context)
         });
+    }
+
+    /// Records that further bytes have arrived of a bulk frame from `peer` that takes long.
+    pub fn handle_partial_frame(&mut self, now: Timestamp, peer: NodeId) {
+        self.update_link(now, peer, |link, _| link.handle_partial_frame(now));
     }
 
     /// Records that a connection from a peer stalled until a lost packet was repaired.
@@ -347,6 +355,25 @@ impl<M: Machine> Endpoint<M> {
                 }
             }
             next_input = loopback.pop_front();
+        }
+        self.drop_obsolete_messages();
+    }
+
+    /// A retry would otherwise wait behind the messages of the attempts that it replaces.
+    fn drop_obsolete_messages(&mut self) {
+        let Some(live_attempts) = self.machine.get_live_attempts() else {
+            return;
+        };
+        let revision = (live_attempts.epoch, live_attempts.revision);
+        if std::mem::replace(&mut self.live_revision, revision) == revision {
+            return;
+        }
+        for (&peer, link) in &mut self.links {
+            let drop_count = link.drop_obsolete_messages(live_attempts);
+            if drop_count > 0 {
+                self.context.counters.obsolete_messages += drop_count;
+                self.backlogs.set_backlog(peer, link.describe_backlog());
+            }
         }
     }
 

@@ -53,6 +53,17 @@ impl Envelope {
         !matches!(self.body, Body::Verified { .. })
     }
 
+    /// See [`Message::is_obsolete`](crate::Message::is_obsolete).
+    pub(crate) fn is_obsolete(&self, live_attempts: &LiveAttempts) -> bool {
+        // A lagging replica would otherwise fetch the committed block from its peers.
+        let is_committed_output = matches!(self.body, Body::Output(_))
+            && self.tag.attempt.epoch == live_attempts.epoch
+            && self.tag.session.height <= live_attempts.committed_height;
+        !is_committed_output
+            && !is_early(live_attempts, &self.tag)
+            && (live_attempts.attempts.iter()).all(|live| live.attempt != self.tag.attempt)
+    }
+
     pub(crate) fn is_within_limits(&self) -> bool {
         self.body.is_within_limits()
     }

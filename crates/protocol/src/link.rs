@@ -29,7 +29,7 @@ mod timers;
 
 use std::time::Duration;
 
-use acknowledgements::Acknowledgements;
+use acknowledgements::{Acknowledgements, PARTIAL_FRAME_SEQUENCE};
 use kiroa_types::NodeId;
 pub use queue::MAX_MESSAGE_BYTES;
 use queue::{FRAGMENT_BYTES, count_message_bytes};
@@ -40,7 +40,7 @@ pub use route::are_peers;
 pub(crate) use route::{Relays, Route};
 use sender::Sender;
 
-use crate::{Connection, Frame, Message, TimerLag, Timestamp, backlog::Backlog};
+use crate::{Connection, Frame, LiveAttempts, Message, TimerLag, Timestamp, backlog::Backlog};
 
 /// Lower bounds of the adaptive link timeouts, and the size of control messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +82,7 @@ crate::define_counters! {
     relayed_messages: "Messages and fragments that this node forwarded for other nodes.",
     relayed_bytes: "Approximate bytes of all frames that this node forwarded for other nodes.",
     drops: "Messages and fragments dropped for an unreachable peer or a full queue.",
+    obsolete_messages: "Waiting messages dropped because their attempt had ended.",
     refusals: "Received messages dropped because a list or a height is above its limit.",
 }
 
@@ -141,8 +142,10 @@ pub(crate) struct Link {
     acknowledgements: Acknowledgements,
     poll_reply: PollReply,
     reassembly: Reassembly,
-    /// When the last fragment arrived, unless it completed its message.
+    /// When the last fragment or part of a frame arrived, unless it completed its message.
     fragment_received_at: Option<Timestamp>,
+    /// Whether the peer has yet to learn that a part of its frame has arrived.
+    has_partial_frame: bool,
     reorder_detector: ReorderDetector,
     /// The copy of the last polled frame for the bulk connection.
     pending_copy: Option<Frame>,
@@ -159,6 +162,7 @@ impl Link {
             poll_reply: PollReply::default(),
             reassembly: Reassembly::default(),
             fragment_received_at: None,
+            has_partial_frame: false,
             reorder_detector: ReorderDetector::default(),
             pending_copy: None,
         }
@@ -236,6 +240,9 @@ impl Link {
         if frame.connection == Connection::Control && (route == Route::Direct || is_payload) {
             self.peer_route = route;
         }
+        if is_payload && frame.connection == Connection::Bulk && self.reassembly.is_empty() {
+            self.fragment_received_at = None;
+        }
         if is_payload && self.acknowledgements.has_original(route, &frame) {
             return None;
         }
@@ -253,6 +260,15 @@ impl Link {
             self.fragment_received_at = message.is_none().then_some(now);
             message
         })
+    }
+
+    pub(crate) fn handle_partial_frame(&mut self, now: Timestamp) {
+        (self.fragment_received_at, self.has_partial_frame) = (Some(now), true);
+    }
+
+    /// Returns the number of dropped messages.
+    pub(crate) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
+        self.sender.drop_obsolete_messages(live_attempts)
     }
 
     pub(crate) fn handle_disconnect(&mut self, now: Timestamp, context: &mut LinkContext) {
@@ -286,6 +302,13 @@ impl Link {
         if let Some(copy) = self.pending_copy.take() {
             context.counters.copies += 1;
             return Some((self.peer, copy));
+        }
+        if std::mem::take(&mut self.has_partial_frame) {
+            let frame = Frame {
+                acknowledgements: vec![PARTIAL_FRAME_SEQUENCE],
+                ..Frame::default()
+            };
+            return Some((self.peer, frame));
         }
         let (route, mut frame) = (self.poll_reply.poll_frame())
             .or_else(|| self.sender.poll_frame(Connection::Control))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiroa_types::{ClusterMembers, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Metrics};
+use crate::{LiveAttempts, Message, Metrics};
 
 /// Monotonic time since an origin that the driver chooses.
 pub type Timestamp = Duration;
@@ -35,6 +35,12 @@ pub trait Machine: Send + Sized + 'static {
     /// that one. It is called after every input.
     fn is_ready(&self) -> bool {
         true
+    }
+
+    /// Returns the attempts that this node knows as live. Its links drop the waiting messages that
+    /// these make [obsolete](Message::is_obsolete).
+    fn get_live_attempts(&self) -> Option<&LiveAttempts> {
+        None
     }
 
     /// Reports the current value of every metric.

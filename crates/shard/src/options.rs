@@ -11,6 +11,9 @@ pub struct ShardOptions {
     pub min_hedge_delay: Duration,
     /// Upper bound of that delay after backoff.
     pub max_hedge_delay: Duration,
+    /// The credit for hedges of slow reads at a shard's start, in keys. It can grow to 32 times that.
+    /// It is no node setting; the simulator lowers it for its small blocks.
+    pub initial_hedge_credit_keys: usize,
     /// Bound on the bytes of preloaded batches. The oldest batch is evicted first.
     pub max_preloaded_bytes: usize,
     /// A preloaded batch's keys go to a partition's replicas ahead of ordering if it has this many
@@ -27,6 +30,7 @@ impl Default for ShardOptions {
             verification_chunk_transactions: 640,
             min_hedge_delay: Duration::from_millis(10),
             max_hedge_delay: Duration::from_secs(1),
+            initial_hedge_credit_keys: 2048,
             max_preloaded_bytes: 128 << 20,
             min_stored_key_count: 1024,
             min_early_update_count: 2048,

@@ -20,10 +20,8 @@ const REPEAT_MULTIPLE: u32 = 4;
 const MAX_SLOW_MULTIPLE: u32 = 8;
 /// Hedges of slow reads may repeat one key in this many.
 const KEYS_PER_HEDGED_KEY: usize = 16;
-/// The credit for such hedges at a shard's start, in keys.
-const INITIAL_CREDIT_KEYS: isize = 2 << 10;
-/// Bound on that credit.
-const MAX_CREDIT_KEYS: isize = 64 << 10;
+/// The credit for such hedges grows up to this multiple of its initial value.
+const MAX_CREDIT_MULTIPLE: isize = 32;
 
 /// Derives hedge delays from measured read latencies, and bounds the keys that hedges repeat. If all
 /// replicas are slow, a hedge only lengthens their queues.
@@ -32,6 +30,7 @@ pub(crate) struct HedgePolicy {
     max_delay: Duration,
     smoothed_latency: Duration,
     credit_keys: isize,
+    max_credit_keys: isize,
     /// When each replica last answered a read, or reported that its disk advances.
     advanced_at: BTreeMap<NodeId, Timestamp>,
 }
@@ -42,7 +41,8 @@ impl HedgePolicy {
             min_delay: options.min_hedge_delay,
             max_delay: options.max_hedge_delay,
             smoothed_latency: Duration::ZERO,
-            credit_keys: INITIAL_CREDIT_KEYS,
+            credit_keys: options.initial_hedge_credit_keys as isize,
+            max_credit_keys: options.initial_hedge_credit_keys as isize * MAX_CREDIT_MULTIPLE,
             advanced_at: BTreeMap::new(),
         }
     }
@@ -56,7 +56,9 @@ impl HedgePolicy {
     }
 
     fn add_credit(&mut self, key_count: usize) {
-        self.credit_keys = MAX_CREDIT_KEYS.min(self.credit_keys + key_count as isize);
+        self.credit_keys = self
+            .max_credit_keys
+            .min(self.credit_keys + key_count as isize);
     }
 
     fn record_latency(&mut self, latency: Duration) {
@@ -290,7 +292,7 @@ impl PartitionRead {
         }
         let (position, sent_at) = self.requests[usize::from(retry)];
         policy.record_progress(now, self.get_node(position));
-        policy.add_credit(self.keys.len().div_ceil(KEYS_PER_HEDGED_KEY));
+        policy.add_credit((self.keys.len() + KEYS_PER_HEDGED_KEY / 2) / KEYS_PER_HEDGED_KEY);
         // Among equally slow replicas a hedge can win by chance, but not in half the time.
         if self.charged_requests.contains(&retry) && now - sent_at <= sent_at - self.requests[0].1 {
             policy.add_credit(self.keys.len());
@@ -316,5 +318,42 @@ impl PartitionRead {
             self.deferred_until
                 .max(waiting_since + policy.get_delay(multiple)),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::Hash;
+
+    use super::*;
+
+    /// Starts a read of `key_count` keys from three replicas, and hedges it whenever that is due until
+    /// `duration`. Returns the number of hedges.
+    fn count_hedges(key_count: usize, duration: Duration, is_advancing: bool) -> usize {
+        let (mut policy, unreachable) =
+            (HedgePolicy::new(&ShardOptions::default()), BTreeSet::new());
+        let members = PartitionReplicas {
+            voters: vec![0, 1, 2],
+            learners: Vec::new(),
+        };
+        let keys = KeyList::from_keys(&vec![Hash::ZERO; key_count]);
+        let mut read = PartitionRead::new(0, keys, &members, &[], 0);
+        read.start_timer(Timestamp::ZERO);
+        read.start_initial_requests(Timestamp::ZERO, &unreachable, false);
+        while let Some(now) = read.get_deadline(&policy).filter(|&time| time < duration) {
+            for node in read.iter_nodes().filter(|_| is_advancing) {
+                policy.record_progress(now, node);
+            }
+            read.start_late_request(now, &unreachable, &Backlogs::default(), &mut policy);
+        }
+        read.requests.len() - 1
+    }
+
+    #[test]
+    fn hedges_need_credit_while_the_replicas_advance_but_not_once_they_are_silent() {
+        let duration = Duration::from_secs(30);
+        assert_eq!(count_hedges(5000, duration, true), 1);
+        assert_eq!(count_hedges(10, duration, true), 2);
+        assert!(count_hedges(5000, duration, false) > 3);
     }
 }

@@ -117,7 +117,7 @@ impl Shard {
             }
             Message::PathProbe(probe) => {
                 self.path_probes
-                    .handle_probe(from, probe, &self.environment, outbox)
+                    .handle_probe(now, from, probe, &self.environment, outbox)
             }
             Message::KeySubscription { is_subscribed } if matches!(from, NodeId::State { .. }) => {
                 match is_subscribed {
@@ -276,7 +276,7 @@ impl Shard {
         match completion {
             Completion::Probe(completion) => {
                 self.path_probes
-                    .handle_completion(completion, &self.environment, outbox)
+                    .handle_completion(now, completion, &self.environment, outbox)
             }
             Completion::Steps(completion) => {
                 if let Some((live, attempt)) = self.fence.get_state(&completion.tag) {
@@ -504,6 +504,10 @@ impl Machine for Shard {
             .flat_map(|(_, attempt)| attempt.iter_reads())
             .filter_map(|read| read.get_deadline(&self.environment.hedge_policy))
             .min()
+    }
+
+    fn get_live_attempts(&self) -> Option<&LiveAttempts> {
+        Some(self.fence.live_attempts())
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

@@ -202,6 +202,8 @@ pub enum FaultKind {
     StallJobs(Option<JobClass>),
     /// Each node sends and receives at most this many bits a second, the client's traffic included.
     LimitRate(u64),
+    /// The disk of each replica completes at most this many reads a second.
+    LimitReadRate(u32),
     /// The nodes get one of this many time slices, so their jobs and their answers are slow.
     Starve(u32),
     /// Each job of this class takes that much longer, as a log write does with a slow fsync.

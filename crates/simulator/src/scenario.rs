@@ -1,6 +1,7 @@
 //! The complete input of a run.
 
 mod draw;
+mod draw_backlog;
 mod draw_changes;
 mod draw_elections;
 mod draw_faults;

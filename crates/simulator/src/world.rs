@@ -10,6 +10,7 @@ mod processors;
 mod recovery;
 mod rules;
 mod segments;
+mod slow_disk;
 mod targets;
 mod trace;
 

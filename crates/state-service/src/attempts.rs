@@ -30,6 +30,10 @@ impl Attempts {
         self.fence.live_attempts().committed_height
     }
 
+    pub(crate) fn get_live_attempts(&self) -> &LiveAttempts {
+        self.fence.live_attempts()
+    }
+
     /// Returns the highest height that is committed, or has an attempt that `is_counted` accepts.
     pub(crate) fn find_max_height(&self, is_counted: impl Fn(&LiveAttempt) -> bool) -> u64 {
         let counted = self.iter_attempts().filter(|(_, it)| is_counted(&it.live));

@@ -132,3 +132,35 @@ impl DiskReads {
         self.reads.values().flatten().map(|(_, read)| read.shard())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kiroa_protocol::ReadId;
+    use kiroa_types::{Hash, KeyList};
+
+    use super::*;
+    use crate::testing::{create_chain, create_live_attempt};
+
+    #[test]
+    fn long_read_takes_several_jobs_and_ends_with_its_attempt() {
+        for (is_retired, expected_counts) in [(false, (3, 1)), (true, (1, 0))] {
+            let (mut disk_reads, chain) = (DiskReads::default(), create_chain());
+            let (live, id) = (create_live_attempt(1), ReadId { slice: 0, retry: 0 });
+            let read = Read::new(
+                NodeId::Shard(0),
+                id,
+                KeyList::from_keys(&vec![Hash::ZERO; 5000]),
+            );
+            let mut next_job =
+                disk_reads.insert_read(&chain, (live.read_version, live.get_tag()), read);
+            disk_reads.remove_reads(|_| is_retired);
+            let (mut job_count, mut reads) = (0, Vec::new());
+            while let Some(job) = next_job {
+                job_count += 1;
+                (next_job, reads) = disk_reads.finish_job(Some(&chain), job.run());
+            }
+            assert_eq!((job_count, reads.len()), expected_counts);
+            assert!(disk_reads.reads.is_empty());
+        }
+    }
+}

@@ -9,8 +9,9 @@ mod stopping;
 use std::collections::BTreeSet;
 
 use kiroa_protocol::{
-    HeartbeatId, Input, JobClass, Leadership, Machine, Message, Metrics, Outbox, Phase,
-    ReadRefusal, ReplicaHeartbeat, RequestId, RulesFence, Timestamp, VotingStatus, get_epoch_owner,
+    HeartbeatId, Input, JobClass, Leadership, LiveAttempts, Machine, Message, Metrics, Outbox,
+    Phase, ReadRefusal, ReplicaHeartbeat, RequestId, RulesFence, Timestamp, VotingStatus,
+    get_epoch_owner,
 };
 use kiroa_storage::{Identity, StorageError};
 use kiroa_types::{ClusterMembers, HistoryId, LayoutPhase, NodeId, Partitioning, Topology};
@@ -650,6 +651,10 @@ impl Machine for Replica {
             _ => self.is_spare,
         };
         is_working && self.is_attached() && !self.stop.is_requested()
+    }
+
+    fn get_live_attempts(&self) -> Option<&LiveAttempts> {
+        Some(self.intake.attempts().get_live_attempts())
     }
 
     fn collect_metrics(&self, metrics: &mut Metrics) {

@@ -46,6 +46,8 @@ impl Handler for Recorder {
         let _ = self.1.send(peer);
     }
 
+    fn handle_partial_frame(&self, _: NodeId) {}
+
     fn handle_packet_loss(&self) {}
 
     fn handle_api_connection(&self, _: ApiConnection) {}
@@ -58,6 +60,8 @@ impl Handler for ApiRecorder {
     fn handle_frames(&self, _: &mut Vec<(NodeId, Frame)>) {}
 
     fn handle_disconnect(&self, _: NodeId) {}
+
+    fn handle_partial_frame(&self, _: NodeId) {}
 
     fn handle_packet_loss(&self) {}
 

@@ -49,6 +49,9 @@ pub trait Handler: Send + Sync + 'static {
     /// Notes that `peer` closed or reset its control connection, as a process does when it ends.
     fn handle_disconnect(&self, peer: NodeId);
 
+    /// Notes that further bytes have arrived of a bulk frame from `peer` that takes long.
+    fn handle_partial_frame(&self, peer: NodeId);
+
     /// Notes that TCP has repaired the loss of a packet from a peer.
     fn handle_packet_loss(&self);
 
@@ -585,9 +588,17 @@ impl Transport {
     ) -> io::Error {
         let (mut reader, mut frames) = (FrameReader::new(stream), Vec::new());
         let mut out_of_order_count = 0;
+        let report_partial_frame = || {
+            if slot.connection == Connection::Bulk {
+                handler.handle_partial_frame(slot.peer);
+            }
+        };
         loop {
             match reader
-                .read_frames(|frame| frames.push((slot.peer, frame)))
+                .read_frames(
+                    |frame| frames.push((slot.peer, frame)),
+                    report_partial_frame,
+                )
                 .await
             {
                 Ok(byte_count) => self.counters.received_bytes.add(byte_count),

@@ -17,6 +17,8 @@ pub(super) struct Bottlenecks {
     reading_until: Timestamp,
     /// Until this time, the links count as congested.
     congested_until: Timestamp,
+    /// Whether the last poll found a transfer that advances.
+    has_transfers: bool,
 }
 
 impl Bottlenecks {
@@ -24,7 +26,7 @@ impl Bottlenecks {
         self.reading_until = now + PROGRESS_TIMEOUT;
     }
 
-    /// Records the age of the oldest advancing transfer of each shard in a poll. Returns the delay of
+    /// Records the age of the oldest advancing transfer of each polled shard. Returns the delay of
     /// the queue that most of them wait in, if it is at least `min_age`.
     pub(super) fn record_transfers(
         &mut self,
@@ -32,26 +34,27 @@ impl Bottlenecks {
         mut ages: Vec<Option<Duration>>,
         min_age: Duration,
     ) -> Option<Duration> {
+        self.has_transfers = ages.iter().any(Option::is_some);
         ages.sort_unstable();
         let majority_age = *ages.get(ages.len().checked_sub(1)? / 2)?;
-        let delay = majority_age.filter(|&age| age >= min_age);
-        if delay.is_some() {
-            self.congested_until = now + TIMING.max_backoff;
-        } else if ages.iter().all(Option::is_none) {
-            // The last shards in a shared queue are not slower than the first, so only an empty queue
-            // ends a congestion early.
-            self.congested_until = now;
-        }
-        delay
+        let delay = majority_age.filter(|&age| age >= min_age)?;
+        self.congested_until = now + TIMING.max_backoff;
+        Some(delay)
     }
 
+    /// Returns whether most shards have recently waited for links. A shard that seems slower than the
+    /// others may then only be the last in their queue.
     pub(super) fn is_congested(&self, now: Timestamp) -> bool {
         now < self.congested_until
     }
 
-    /// Returns whether a block without stragglers may wait for the replicas' disks or links.
+    fn is_transferring(&self, now: Timestamp) -> bool {
+        self.is_congested(now) && self.has_transfers
+    }
+
+    /// Returns whether a block may wait for the replicas' disks or for shared links.
     pub(super) fn is_advancing(&self, now: Timestamp) -> bool {
-        now < self.reading_until || self.is_congested(now)
+        now < self.reading_until || self.is_transferring(now)
     }
 
     /// Returns whether `host` waits in a shared queue that advances.
@@ -62,11 +65,55 @@ impl Bottlenecks {
                 SliceProgress::AwaitingProgram
                 | SliceProgress::AwaitingSlices(_)
                 | SliceProgress::Finished,
-            ) => self.is_congested(now),
+            ) => self.is_transferring(now),
             None
             | Some(
                 SliceProgress::Unknown | SliceProgress::AwaitingRun | SliceProgress::Computing,
             ) => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIN_AGE: Duration = Duration::from_millis(60);
+
+    fn list_explained(bottlenecks: &Bottlenecks, now: Timestamp) -> [bool; 3] {
+        use SliceProgress::{AwaitingValues, Computing, Finished};
+        [AwaitingValues, Finished, Computing].map(|progress| {
+            let host = HostEvidence {
+                shard: 0,
+                progress: Some(progress),
+                job_count: 0,
+            };
+            bottlenecks.explains_delay(now, &host)
+        })
+    }
+
+    #[test]
+    fn links_explain_a_delay_from_a_poll_in_which_most_shards_transfer_until_none_does() {
+        let mut bottlenecks = Bottlenecks::default();
+        let explained = [2, 3, 1, 0].map(|transfer_count| {
+            let ages = (0..4).map(|shard| (shard < transfer_count).then_some(MIN_AGE));
+            bottlenecks.record_transfers(Timestamp::ZERO, ages.collect(), MIN_AGE);
+            list_explained(&bottlenecks, Timestamp::ZERO)
+        });
+        assert_eq!(
+            explained,
+            [false, true, true, false].map(|it| [it, it, false])
+        );
+    }
+
+    #[test]
+    fn disks_explain_only_a_wait_for_values_and_only_while_they_advance() {
+        let mut bottlenecks = Bottlenecks::default();
+        bottlenecks.record_disk_progress(Timestamp::ZERO);
+        assert_eq!(
+            list_explained(&bottlenecks, Timestamp::ZERO),
+            [true, false, false]
+        );
+        assert_eq!(list_explained(&bottlenecks, PROGRESS_TIMEOUT), [false; 3]);
     }
 }

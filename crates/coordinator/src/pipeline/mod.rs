@@ -184,6 +184,11 @@ impl Pipeline {
         self.attempts.live_attempts()
     }
 
+    /// Returns the live attempts as last published.
+    pub(crate) fn get_live_attempts(&self) -> &LiveAttempts {
+        self.attempts.live_attempts()
+    }
+
     /// Returns the published live attempts that concern `shard`.
     pub(crate) fn create_shard_live_attempts(&self, shard: u16) -> LiveAttempts {
         self.attempts.create_shard_live_attempts(shard)

@@ -140,6 +140,8 @@ pub(super) struct Watch {
     deadline: Timestamp,
     /// The revision of the live attempts in the poll that awaits its answers, and its latest end.
     poll: Option<(u64, Timestamp)>,
+    /// The revision of the last poll that has ended.
+    last_revision: Option<u64>,
     poll_backoff: Backoff,
     /// The stragglers at the last poll, and since when they are unchanged.
     stragglers: Option<(Stragglers, Timestamp)>,
@@ -159,6 +161,11 @@ impl Watch {
 
     pub(super) fn get_stragglers(&self) -> Option<&Stragglers> {
         Some(&self.stragglers.as_ref()?.0)
+    }
+
+    /// Records that poll `revision` has ended, and returns the one before.
+    pub(super) fn replace_last_revision(&mut self, revision: u64) -> Option<u64> {
+        self.last_revision.replace(revision)
     }
 
     /// Records a poll that found only work in a queue that advances.
@@ -263,6 +270,7 @@ impl Monitor {
             verifying_since,
             deadline: verified_by.fold(now + expected_duration, Ord::min),
             poll: None,
+            last_revision: None,
             poll_backoff: Backoff::default(),
             stragglers: None,
             progressed_at: now,

@@ -24,7 +24,7 @@ use crate::{CoordinatorOptions, timing::TIMING};
 pub(super) struct Findings {
     /// Whether the slices that the lowest final block waits for are being computed.
     pub(super) is_lowest_advancing: bool,
-    /// Whether most shards have had a transfer in a queue for longer than any link needs.
+    /// Whether the blocks in flight wait for each other for seconds, at a shared link or disk.
     pub(super) has_long_queue: bool,
     /// The sessions whose preloaded batches only the client can move.
     pub(super) content_errors: Vec<(SessionId, ApiError)>,
@@ -339,8 +339,13 @@ impl Recovery {
         if watched.is_executed() && !is_output_missing(&watched.id(), context) {
             return Ok(false);
         }
-        let transfer_ages = measure_transfers(attempt, revision, context);
-        let transfer_age = transfer_ages.iter().copied().max().flatten();
+        let transfer_age = measure_transfers(attempt, revision, context)
+            .into_iter()
+            .max()
+            .flatten();
+        // On a full link, an answer arrives after the end of its poll.
+        let min_revision = watch.replace_last_revision(revision).unwrap_or(revision);
+        let transfer_ages = measure_transfers(attempt, min_revision, context);
         let min_age = self.monitor.get_min_duration();
         let queue_delay = (self.bottlenecks).record_transfers(now, transfer_ages, min_age);
         findings.has_long_queue |= queue_delay >= Some(TIMING.response_timeout);
@@ -352,6 +357,7 @@ impl Recovery {
         };
         if slices.iter().all(is_queued) && self.bottlenecks.is_advancing(now) {
             watch.record_progress(now);
+            findings.has_long_queue |= now >= attempt.started_at() + TIMING.max_backoff / 2;
             return Ok(true);
         }
         slices.retain(|slice| !is_queued(slice));
@@ -387,9 +393,13 @@ impl Recovery {
             self.monitor.is_first_try(),
             watch.was_queued(attempt.started_at()),
         );
-        let decision = self
+        let mut decision = self
             .monitor
             .choose_action(now, watch, stragglers, &attempt_context);
+        if self.bottlenecks.is_congested(now) {
+            // Even the run of a slice that has not started is then under way, and a copy delays others.
+            decision.cause = BackupCause::AdvancingStraggler;
+        }
         for (shard, slice) in BTreeMap::from_iter(shards.iter().copied().zip(slices)) {
             let detector = context.health.detector_mut();
             match decision.blame {

@@ -106,12 +106,14 @@ impl Repair<'_, '_> {
                         || (is_retiring
                             && health.detector().get_state(*shard) == PeerState::Healthy))
             };
-            let is_transferring = |&shard: &u16| {
+            let is_only_slow = |&shard: &u16| {
                 health.can_execute(shard, live.build)
-                    && (health.get_status(shard)).is_some_and(|it| it.transfer_age.is_some())
+                    && (health.detector().is_confirmed_slow(shard)
+                        || (health.get_status(shard)).is_some_and(|it| it.transfer_age.is_some()))
             };
+            // Under congestion, a slow host waits in the same queue as its backup would.
             if hosts.is_empty()
-                || (is_congested && hosts.iter().any(is_transferring))
+                || (is_congested && hosts.iter().any(is_only_slow))
                 || hosts
                     .iter()
                     .any(|it| is_usable(it) && !late_shards.contains(it))
@@ -119,7 +121,7 @@ impl Repair<'_, '_> {
                 continue;
             }
             let is_lost = !hosts.iter().any(is_alive);
-            let cause = match !is_lost || hosts.iter().any(is_transferring) {
+            let cause = match !is_lost || hosts.iter().any(is_only_slow) {
                 false => BackupCause::NoWorkingHost,
                 true => BackupCause::SlowHost,
             };

@@ -205,4 +205,19 @@ mod tests {
         assert_eq!(execute_blocks(2, 100, true), 100);
         assert_eq!(execute_blocks(1, 1, false), MIN_WINDOW_BLOCKS);
     }
+
+    #[test]
+    fn long_queue_halves_the_window_once_a_second_and_suspends_its_growth() {
+        let mut window = Window::default();
+        (0..12).for_each(|_| window.record_execution(Timestamp::ZERO, 100, false));
+        let block_counts = [0, 500, 1000, 2000, 3000, 4000].map(|milliseconds| {
+            let now = Timestamp::from_millis(milliseconds);
+            window.record_long_queue(now);
+            window.record_execution(now, 100, false);
+            window.block_count
+        });
+        assert_eq!(block_counts, [20, 20, 10, 5, 2, 2]);
+        window.record_execution(Timestamp::from_secs(12), 100, false);
+        assert_eq!(window.block_count, 5);
+    }
 }

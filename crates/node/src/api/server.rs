@@ -251,6 +251,10 @@ impl<M: Role> Handler for ApiServer<M> {
         self.driver.handle_disconnect(peer);
     }
 
+    fn handle_partial_frame(&self, peer: NodeId) {
+        self.driver.handle_partial_frame(peer);
+    }
+
     fn handle_packet_loss(&self) {
         self.driver.handle_packet_loss();
     }

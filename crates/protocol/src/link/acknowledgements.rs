@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use super::{Route, channel::WINDOW_FRAMES};
 use crate::{Connection, Frame, Timestamp};
 
+/// No frame has this sequence. Alone in a frame, it acknowledges a part of a slow bulk frame.
+pub(super) const PARTIAL_FRAME_SEQUENCE: u64 = u64::MAX;
 /// Each acknowledgement is sent until this many newer ones exist. A late or lost frame of
 /// acknowledgements therefore causes no resend.
 const REPEAT_COUNT: usize = 16;

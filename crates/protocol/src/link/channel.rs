@@ -14,7 +14,7 @@ use super::{
     LinkCounters, Route,
     queue::{MAX_PENDING_BYTES, MessageQueue, Payload},
 };
-use crate::{Connection, Frame, Message, Timestamp};
+use crate::{Connection, Frame, LiveAttempts, Message, Timestamp};
 
 /// Bound on the unacknowledged bytes. It also bounds what a relay queues for one origin.
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
@@ -149,6 +149,10 @@ impl Channel {
     pub(super) fn queue_message(&mut self, now: Timestamp, message: Message, bytes: usize) -> u64 {
         let max_bytes = MAX_PENDING_BYTES - self.payload_bytes;
         self.queue.push_message(now, message, bytes, max_bytes)
+    }
+
+    pub(super) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
+        self.queue.drop_obsolete_messages(live_attempts)
     }
 
     /// Sends queued messages while the window has room.

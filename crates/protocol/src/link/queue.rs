@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range};
 use kiroa_types::AttemptId;
 use postcard::ser_flavors::{Flavor, Size};
 
-use crate::{Fragment, Message, Timestamp};
+use crate::{Fragment, LiveAttempts, Message, Timestamp};
 
 /// Bound on the encoding of a message: a slice that is a whole block, or its reads or output.
 pub const MAX_MESSAGE_BYTES: usize = kiroa_types::limits::MAX_OUTPUT_BYTES;
@@ -164,6 +164,18 @@ impl MessageQueue {
     /// Drops the messages that were queued up to `cutoff`, and returns their number.
     pub(super) fn expire_messages(&mut self, cutoff: Timestamp) -> u64 {
         self.drop_messages(0, |_, oldest| oldest.queued_at <= cutoff)
+    }
+
+    /// Drops the messages that `live_attempts` make obsolete, and returns their number. A partly sent
+    /// one stays, since its receiver would hold the first part until a timeout.
+    pub(super) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
+        let entry_count = self.entries.len();
+        self.entries.retain(|entry| {
+            let is_kept = entry.remainder.start > 0 || !entry.message.is_obsolete(live_attempts);
+            self.byte_count -= entry.remainder.len() * usize::from(!is_kept);
+            is_kept
+        });
+        (entry_count - self.entries.len()) as u64
     }
 
     /// Drops the message at `index` until `is_dropped` rejects one.

@@ -118,6 +118,10 @@ impl Reassembly {
         });
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.incomplete.is_empty()
+    }
+
     pub(super) fn find_max_message_bytes(&self) -> usize {
         let sizes = self.incomplete.iter().map(|it| it.message_bytes);
         sizes.max().unwrap_or(0)

@@ -10,6 +10,7 @@ use kiroa_types::NodeId;
 use self::timeouts::compute_expected_time;
 use super::{
     LinkContext, LinkOptions, Route,
+    acknowledgements::PARTIAL_FRAME_SEQUENCE,
     activity::Activity,
     channel::{Channel, Progress},
     queue::{FRAGMENT_BYTES, Payload},
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     Backoff,
     Connection::{self, Bulk, Control},
-    Frame, LatencyEstimator, Message, TimerLag, Timestamp,
+    Frame, LatencyEstimator, LiveAttempts, Message, TimerLag, Timestamp,
     backlog::Backlog,
 };
 
@@ -78,7 +79,7 @@ pub(super) struct Sender {
     prompt_round_trip: Option<Duration>,
     /// Time of the last acknowledgement on any route.
     answered_at: Timestamp,
-    /// Time of the last acknowledgement of a bulk payload.
+    /// Time of the last acknowledgement of a bulk payload, or of a part of one.
     bulk_delivered_at: Timestamp,
     /// Time of the first unanswered control probe on the route of the oldest bulk payload.
     bulk_route_probed_at: Option<Timestamp>,
@@ -91,6 +92,8 @@ pub(super) struct Sender {
     comparison_backoff: Backoff,
     /// Time of the first comparison since the control channel's route last answered.
     compared_since: Option<Timestamp>,
+    /// When an unresponsive peer for which no message waits is next probed through relays.
+    next_idle_comparison_at: Timestamp,
     next_hedge_at: Timestamp,
     hedge_budget: HedgeBudget,
     activity: Activity,
@@ -119,6 +122,7 @@ impl Sender {
             next_comparison_at: Timestamp::ZERO,
             comparison_backoff: Backoff::new(first_sequence),
             compared_since: None,
+            next_idle_comparison_at: Timestamp::ZERO,
             next_hedge_at: Timestamp::ZERO,
             hedge_budget: HedgeBudget::default(),
             activity: Activity::default(),
@@ -161,6 +165,13 @@ impl Sender {
             delivered_at: self.bulk_delivered_at,
             received_at: None,
         })
+    }
+
+    pub(super) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
+        let channels = self.flows.iter_mut().map(|flow| &mut flow.channel);
+        channels
+            .map(|it| it.drop_obsolete_messages(live_attempts))
+            .sum()
     }
 
     pub(super) fn poll_frame(&mut self, connection: Connection) -> Option<(Route, Frame)> {
@@ -209,6 +220,11 @@ impl Sender {
         sequences: &[u64],
         context: &mut LinkContext,
     ) {
+        // Some route carries the peer's frames.
+        self.next_idle_comparison_at = now;
+        if sequences == [PARTIAL_FRAME_SEQUENCE] {
+            (self.answered_at, self.bulk_delivered_at) = (now, now);
+        }
         for connection in Connection::ALL {
             let channel = &mut self.get_flow_mut(connection).channel;
             if let Some(progress) = channel.handle_acknowledgements(sequences) {

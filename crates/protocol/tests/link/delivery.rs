@@ -229,3 +229,20 @@ fn incomplete_message_is_released_after_a_restart_of_its_sender_or_a_long_silenc
         );
     }
 }
+
+#[test]
+fn both_ends_see_a_transfer_while_the_bytes_of_one_frame_arrive_for_seconds() {
+    let mut network = Network::new(2);
+    network.send_message(vec![0; 200 << 10].into());
+    for _ in 0..30 {
+        let end = network.now + Duration::from_millis(100);
+        network.run_until(end, |it| {
+            (it.frame.connection == kiroa_protocol::Connection::Control).then_some(LATENCY)
+        });
+        network.endpoints[1].handle_partial_frame(end, NODES[0]);
+    }
+    let ages = [0, 1].map(|index| {
+        (network.endpoints[index].backlogs()).measure_transfer(network.now, NODES[1 - index])
+    });
+    assert_eq!(ages, [Some(network.now), Some(Duration::MAX)]);
+}

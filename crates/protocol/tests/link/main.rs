@@ -3,5 +3,6 @@
 mod delivery;
 mod hedging;
 mod network;
+mod obsolete;
 mod polls;
 mod routes;

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kiroa_protocol::{
-    Effect, Endpoint, Frame, Input, LinkOptions, MAX_FRAME_BYTES, Machine, Message, Metrics,
-    Outbox, ReplicaStatus, Timestamp, VotingStatus,
+    Effect, Endpoint, Frame, Input, LinkOptions, LiveAttempts, MAX_FRAME_BYTES, Machine, Message,
+    Metrics, Outbox, ReplicaStatus, Timestamp, VotingStatus,
 };
 use kiroa_types::{NodeId, SubtreeRoot};
 
@@ -26,6 +26,8 @@ pub(crate) struct Recorder {
     pub(crate) messages: Vec<(NodeId, Message)>,
     /// The changes for the first two nodes.
     pub(crate) reachability: Vec<(Timestamp, bool)>,
+    /// From the last heartbeat that the node has sent to itself.
+    live_attempts: LiveAttempts,
     /// The sender of a heartbeat, which the next timeout answers, as a replica does.
     heartbeat_sender: Option<NodeId>,
 }
@@ -67,6 +69,10 @@ impl Machine for Recorder {
             Input::Timeout => {
                 outbox.send_message(self.heartbeat_sender.take().unwrap(), create_status())
             }
+            Input::Message {
+                message: Message::ShardHeartbeat { live_attempts, .. },
+                from,
+            } if from == NODES[0] && live_attempts.epoch > 0 => self.live_attempts = live_attempts,
             Input::Message { from, message } => {
                 if let Message::ReplicaHeartbeat(_) = message {
                     self.heartbeat_sender = Some(from);
@@ -83,6 +89,10 @@ impl Machine for Recorder {
 
     fn poll_timeout(&self) -> Option<Timestamp> {
         self.heartbeat_sender.map(|_| Timestamp::ZERO)
+    }
+
+    fn get_live_attempts(&self) -> Option<&LiveAttempts> {
+        Some(&self.live_attempts)
     }
 
     fn collect_metrics(&self, _: &mut Metrics) {}

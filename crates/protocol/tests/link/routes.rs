@@ -307,6 +307,27 @@ fn dead_peer_costs_only_a_few_probes() {
 }
 
 #[test]
+fn idle_link_to_a_killed_peer_soon_spares_the_relays_and_still_finds_a_relayed_route() {
+    let mut network = start_network();
+    network.endpoints[0].handle_disconnect(network.now, NODES[1]);
+    let is_dead = |packet: &Packet| packet.ends.contains(&1);
+    let relayed_bytes = [1, 9, 20].map(|seconds| {
+        let previous_bytes = network.sum_metric("link_relayed_bytes");
+        let end = network.now + Duration::from_secs(seconds);
+        network.run_until(end, |it| (!is_dead(it)).then_some(LATENCY));
+        network.sum_metric("link_relayed_bytes") - previous_bytes
+    });
+    assert!(relayed_bytes[2] * 2 < relayed_bytes[0], "{relayed_bytes:?}");
+    network.send_between([1, 0], Bytes::new());
+    let get_delay = |packet: &Packet| (!packet.is_on_observed_link()).then_some(LATENCY);
+    network.run_until(network.now + millis(400), get_delay);
+    assert!(matches!(
+        network.endpoints[0].machine().reachability[..],
+        [(_, false), (_, true)]
+    ));
+}
+
+#[test]
 fn reset_connection_is_reported_at_once_and_withdrawn_if_a_relay_answers() {
     let mut network = start_network();
     network.endpoints[0].handle_disconnect(network.now, NODES[1]);

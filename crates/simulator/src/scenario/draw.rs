@@ -23,6 +23,7 @@ impl Scenario {
         let mut scenario = Self::draw_resident(seed);
         draw_splits(&mut scenario, &mut Random::new(seed, 102));
         scenario.draw_paging(&mut Random::new(seed, 101));
+        scenario.draw_backlog(&mut Random::new(seed, 120));
         scenario.draw_long_jobs(&mut Random::new(seed, 111));
         scenario.draw_rules_change(&mut Random::new(seed, 131));
         scenario

@@ -168,6 +168,10 @@ impl World<'_> {
                 self.network.limit_rate(index, bits_per_second, end);
                 "fault.rate_limit"
             }
+            FaultKind::LimitReadRate(reads_per_second) => {
+                self.limit_read_rate(index, reads_per_second, end);
+                "fault.slow_disk"
+            }
             FaultKind::Starve(slowdown) => {
                 self.start_starvation(index, slowdown, end);
                 "fault.starvation"

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{JobClass, Timestamp};
 
-use super::{Event, World};
+use super::{Event, NodeInput, World, slow_disk::SlowDisk};
 use crate::{process::ErasedJob, random::millis, report::CheckResult};
 
 /// A starved node runs for this long between two waits for a core.
@@ -21,6 +21,7 @@ pub(super) struct Processor {
     starvation: Option<(u32, Timestamp)>,
     /// The further time that the jobs of a class take, and its end.
     job_delays: Vec<(JobClass, Duration, Timestamp)>,
+    pub(super) slow_disk: Option<SlowDisk>,
 }
 
 impl Processor {
@@ -34,18 +35,25 @@ impl Processor {
 
     pub(super) fn end_faults(&mut self) {
         self.job_delays.clear();
-        self.starvation = None;
+        (self.starvation, self.slow_disk) = (None, None);
     }
 }
 
 impl World<'_> {
-    /// Runs `job` now, or when a core is free if it is a bulk job.
+    /// Runs `job` now, or when a core is free if it is a bulk job. A disk job waits for a slow disk.
     pub(super) fn start_job(
         &mut self,
         index: usize,
         class: JobClass,
         job: ErasedJob,
     ) -> CheckResult {
+        let slow_disk = self.nodes[index].processor.slow_disk.as_ref();
+        if let JobClass::Disk { .. } = class
+            && let Some(time) = slow_disk.and_then(|it| it.find_idle_time(self.now))
+        {
+            self.schedule_local_input(time, index, NodeInput::Job(class, job));
+            return Ok(());
+        }
         let JobClass::Bulk { height } = class else {
             return self.run_job(index, class, job);
         };
@@ -101,7 +109,7 @@ impl World<'_> {
             processor.running_job_count += 1;
             (self.queue).push_event(self.now + duration, Event::ReleaseCore(index));
         }
-        duration
+        duration + self.charge_reads(index)
     }
 
     pub(super) fn start_starvation(&mut self, index: usize, slowdown: u32, end: Timestamp) {

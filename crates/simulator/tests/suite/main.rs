@@ -1,5 +1,6 @@
 //! Whole clusters under seeded and named faults, and mutation fuzzing of the decoders.
 
+mod backlogs;
 mod client_crashes;
 mod congestion;
 mod decoder_checks;

@@ -10,7 +10,7 @@ const SEED_COUNT: u64 = 3750;
 const REQUIRED_COUNTERS: &str = "
     fault.clean_stop fault.client_cut fault.rate_limit fault.starvation frame.delayed
     check.cadence_under_faults check.logged_version check.quorum_holds_commits fault.client_crash
-    frame.rate_limited
+    frame.rate_limited fault.slow_disk
     check.commit_durable check.committed_result check.epoch_start check.lost_disk_recovered
     check.progress_under_faults check.proof check.proposal_absent_from_disks check.read_reply
     check.speculative_result check.staged_version check.transaction_inputs

@@ -37,8 +37,6 @@ pub(super) struct Peers {
     early: Vec<OutstandingRequest>,
     /// When each peer that has failed or delayed a request gets early ones again.
     resume_times: BTreeMap<NodeId, Timestamp>,
-    /// When the outstanding request became that.
-    awaited_since: Timestamp,
     min_timeout: Duration,
     /// The duration of the last request to each peer, whether it was answered or timed out.
     latencies: BTreeMap<NodeId, Duration>,
@@ -75,7 +73,6 @@ impl Peers {
             overdue: VecDeque::new(),
             early: Vec::new(),
             resume_times: BTreeMap::new(),
-            awaited_since: Timestamp::ZERO,
             latencies: BTreeMap::new(),
             backoff: Backoff::new(incarnation),
             retry_at: Timestamp::ZERO,
@@ -228,7 +225,7 @@ impl Peers {
 
     /// Makes `request`, whose peer is the first, the outstanding one.
     fn await_request(&mut self, deadlines: &mut Deadlines, mut request: OutstandingRequest) {
-        (self.awaited_since, request.advanced_at) = (deadlines.now(), deadlines.now());
+        request.advanced_at = deadlines.now();
         deadlines.poll_deadline(deadlines.now() + self.get_timeout(request.peer));
         let previous = self.outstanding.replace(request);
         assert!(previous.is_none(), "one request is outstanding at a time");
@@ -317,7 +314,8 @@ impl Peers {
                 .remove(self.overdue.iter().position(is_answered)?)
         })?;
         self.latencies.insert(peer, now - request.sent_at);
-        if is_current && now > self.awaited_since + self.min_timeout {
+        // A reply that kept arriving shows a slow link, on which the early ones are under way too.
+        if is_current && now > request.advanced_at + self.min_timeout {
             self.pause_early_requests(now, peer);
         }
         if !is_current && !is_useful(request.piece) {

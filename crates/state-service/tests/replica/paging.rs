@@ -309,3 +309,18 @@ fn staging_waits_for_a_merge_while_the_changes_exceed_the_memory_limit() {
     cluster.release_jobs(0);
     assert_eq!(cluster.probe_versions(0), [(attempt.version, true)]);
 }
+
+#[test]
+fn hedge_and_retry_of_a_read_share_its_disk_job() {
+    let mut cluster = create_paged_cluster(1);
+    cluster.nodes[0].deferred_classes = vec![JobClass::Disk { height: 1 }];
+    let retired = cluster.announce_next_block();
+    (0..2).for_each(|retry| cluster.send_read(0, &retired, retry, &list_keys()));
+    cluster.leader.remove_attempt(&retired);
+    let retry = cluster.announce_next_block();
+    cluster.send_read(0, &retry, 0, &list_keys());
+    assert_eq!(cluster.nodes[0].deferred_jobs.len(), 1);
+    cluster.release_jobs(0);
+    cluster.assert_read_answered(0, &retry);
+    assert_eq!(cluster.get_metric(0, "answered_reads"), 1);
+}

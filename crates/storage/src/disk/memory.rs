@@ -30,6 +30,7 @@ struct DiskState {
     /// Handles of an earlier boot fail.
     boot_count: u64,
     operation_count: u64,
+    read_count: u64,
     failing_operation: Option<u64>,
     should_fail_sync: bool,
     capacity_bytes: Option<u64>,
@@ -314,6 +315,11 @@ impl MemoryDisk {
         self.state.lock().operation_count
     }
 
+    /// Returns the number of reads so far.
+    pub fn get_read_count(&self) -> u64 {
+        self.state.lock().read_count
+    }
+
     /// Returns the total length of all files.
     pub fn count_used_bytes(&self) -> u64 {
         self.state.lock().count_used_bytes()
@@ -406,7 +412,8 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.lock_disk()?;
+        let mut state = self.lock_disk()?;
+        state.read_count += 1;
         let inode = self.inode.lock();
         let offsets = offset as usize..(offset as usize).saturating_add(buffer.len());
         if inode.unreadable_offsets.range(offsets).next().is_some() {

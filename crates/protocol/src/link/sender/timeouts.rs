@@ -14,6 +14,9 @@ use crate::{
     },
 };
 
+/// Upper bound on the interval between the relayed probes of an idle link to an unresponsive peer.
+const MAX_IDLE_COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
+
 /// Returns a generous bound on the time in which this node's best link acknowledges `frame`.
 pub(super) fn compute_expected_time(frame: &Transmission, context: &LinkContext) -> Duration {
     let options = context.options;
@@ -102,6 +105,26 @@ impl Sender {
         self.get_flow_mut(Control).silence.get_or_insert(silence);
     }
 
+    /// Returns the start of the peer's outage, if that is long and no message waits for its end.
+    fn find_idle_outage(&self, now: Timestamp) -> Option<Timestamp> {
+        (self.unresponsive_since)
+            .filter(|_| self.count_pending_bytes() == 0 && self.is_abandoned(now, 0))
+    }
+
+    /// Returns whether the age of an outage permits a comparison of routes, and counts it. Every node
+    /// has a link to each dead one, so at a fixed interval the relays would get a number of probes
+    /// that is quadratic in the cluster's size, and that never ends.
+    fn admit_comparison(&mut self, now: Timestamp) -> bool {
+        let Some(since) = self.find_idle_outage(now) else {
+            return true;
+        };
+        let is_due = now >= self.next_idle_comparison_at;
+        if is_due {
+            self.next_idle_comparison_at = now + (now - since).min(MAX_IDLE_COMPARISON_INTERVAL);
+        }
+        is_due
+    }
+
     pub(super) fn send_due_probes(
         &mut self,
         now: Timestamp,
@@ -123,7 +146,8 @@ impl Sender {
         let is_overdue = self.is_overdue(now, connection, context);
         let routes = self.get_flow(connection).channel.list_used_routes();
         let overload_delay = self.compute_overload_delay(context);
-        let may_compare = overload_delay.is_zero() || now >= self.next_comparison_at;
+        let may_compare = (overload_delay.is_zero() || now >= self.next_comparison_at)
+            && self.admit_comparison(now);
         match connection {
             Control if !may_compare => self.probe_routes(now, routes, context),
             Control if is_overdue || self.unresponsive_since.is_some() => {
@@ -164,6 +188,12 @@ impl Sender {
             max_interval + overload_delay,
         );
         silence.backoff.advance();
+        // The probes of all such links share one wakeup.
+        let phase = Duration::from_nanos((now.as_nanos() % MAX_PROBE_INTERVAL.as_nanos()) as u64);
+        let interval = match self.find_idle_outage(now) {
+            Some(_) if overload_delay.is_zero() => MAX_PROBE_INTERVAL - phase,
+            _ => interval,
+        };
         let deadlines = [
             self.compute_route_deadline(connection, context),
             Some(peer_deadline),

@@ -1,0 +1,49 @@
+//! A disk that completes a limited number of reads a second, in the order of its jobs.
+
+use std::time::Duration;
+
+use kiroa_protocol::Timestamp;
+
+use super::World;
+
+pub(super) struct SlowDisk {
+    read_time: Duration,
+    /// The disk's count of reads after the last job.
+    read_count: u64,
+    /// When the reads of the jobs so far are complete.
+    idle_at: Timestamp,
+    end: Timestamp,
+}
+
+impl SlowDisk {
+    /// Returns when the disk is next idle, if it is busy at `now`.
+    pub(super) fn find_idle_time(&self, now: Timestamp) -> Option<Timestamp> {
+        Some(self.idle_at).filter(|&time| now < time)
+    }
+}
+
+impl World<'_> {
+    pub(super) fn limit_read_rate(&mut self, index: usize, reads_per_second: u32, end: Timestamp) {
+        self.nodes[index].processor.slow_disk = self.get_disk(index).map(|disk| SlowDisk {
+            read_time: Duration::from_secs(1) / reads_per_second,
+            read_count: disk.get_read_count(),
+            idle_at: self.now,
+            end,
+        });
+    }
+
+    /// Returns how long the job that has just run waits for its reads.
+    pub(super) fn charge_reads(&mut self, index: usize) -> Duration {
+        let (now, slow_disk) = (self.now, &mut self.nodes[index].processor.slow_disk);
+        let Some(mut slow_disk) = slow_disk.take().filter(|it| now < it.end) else {
+            return Duration::ZERO;
+        };
+        let total_count = self.get_disk(index).map_or(0, |disk| disk.get_read_count());
+        let read_count = total_count.saturating_sub(slow_disk.read_count) as u32;
+        slow_disk.read_count = total_count;
+        slow_disk.idle_at = slow_disk.idle_at.max(now) + slow_disk.read_time * read_count;
+        let wait = (slow_disk.idle_at - now) * (read_count > 0).into();
+        self.nodes[index].processor.slow_disk = Some(slow_disk);
+        wait
+    }
+}
