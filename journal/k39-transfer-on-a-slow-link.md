@@ -16,8 +16,6 @@
 
 **Wrong guess.** The first two fixes left 4.3 times the bytes. The replica's own sent bytes, 8 MB of probe replies, showed the third cause.
 
-Without the 20 ms, healthy replicas were spared too. That changed the random draws of `slow_coordinator_is_replaced_within_two_slots`, in which six blocks then met the takeover.
-
 **Rejected.** Scaling the permitted pause with the time of recent fragments: the first fragment has no estimate. Probes without padding for that replica: it would then count as fast.
 
 **Tests.** `only_a_frame_that_arrives_slowly_is_reported_before_its_end`, `both_ends_see_a_transfer_while_the_bytes_of_one_frame_arrive_for_seconds` and

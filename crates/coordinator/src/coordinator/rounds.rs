@@ -215,7 +215,8 @@ impl Coordinator {
     }
 
     /// Returns whether heartbeats may still reach the replicas although no block can commit.
-    fn is_impaired(&self) -> bool {
+    fn is_impaired(&mut self) -> bool {
+        let has_external_wait = self.pipeline.observe_external_wait(self.now);
         let is_connected = |shard| self.health.is_connected(shard);
         let has_majorities = self
             .replicas
@@ -226,9 +227,7 @@ impl Coordinator {
         !self.select_shards().shards.into_iter().any(is_connected)
             || !has_majorities
             || self.pipeline.measure_planning(self.now) > 2 * TIMING.response_timeout
-            || (lacks_shard
-                && self.find_stall().is_some()
-                && !self.pipeline.awaits_sender_or_disks())
+            || (lacks_shard && self.find_stall().is_some() && !has_external_wait)
     }
 }
 

@@ -36,7 +36,8 @@ impl Bottlenecks {
     ) -> Option<Duration> {
         self.has_transfers = ages.iter().any(Option::is_some);
         ages.sort_unstable();
-        let majority_age = *ages.get(ages.len().checked_sub(1)? / 2)?;
+        // One shard alone shows no shared queue.
+        let majority_age = ages[ages.len().checked_sub(2)?.div_ceil(2)];
         let delay = majority_age.filter(|&age| age >= min_age)?;
         self.congested_until = now + TIMING.max_backoff;
         Some(delay)
@@ -104,6 +105,13 @@ mod tests {
             explained,
             [false, true, true, false].map(|it| [it, it, false])
         );
+    }
+
+    #[test]
+    fn sole_host_of_a_block_shows_no_congestion() {
+        let mut bottlenecks = Bottlenecks::default();
+        bottlenecks.record_transfers(Timestamp::ZERO, vec![Some(MIN_AGE)], MIN_AGE);
+        assert!(!bottlenecks.is_congested(Timestamp::ZERO));
     }
 
     #[test]

@@ -80,6 +80,8 @@ pub(crate) struct Pipeline {
     is_eviction_requested: bool,
     /// When the lowest final block last made progress.
     progress_at: Timestamp,
+    /// When a round last found that block waiting for its sender or the disks.
+    external_wait_at: Timestamp,
     unexpected_message_count: u64,
     divergent_copy_count: u64,
     executed_bytes: u64,
@@ -98,6 +100,7 @@ impl Pipeline {
             is_revision_outdated: false,
             is_eviction_requested: false,
             progress_at: Timestamp::ZERO,
+            external_wait_at: Timestamp::ZERO,
             unexpected_message_count: 0,
             divergent_copy_count: 0,
             executed_bytes: 0,
@@ -530,6 +533,15 @@ impl Pipeline {
         (self.sessions.iter_ancestry(version))
             .filter_map(describe_session)
             .last()
+    }
+
+    /// Returns whether a wait for the sender or the disks explains a stall at `now`. A block needs time
+    /// to execute after such a wait, while its stall is still reported.
+    pub(crate) fn observe_external_wait(&mut self, now: Timestamp) -> bool {
+        if self.awaits_sender_or_disks() {
+            self.external_wait_at = now;
+        }
+        now < self.external_wait_at + TIMING.response_timeout
     }
 
     /// Returns the error for the status if the lowest final block makes no progress.
