@@ -10,6 +10,8 @@
 **Fix.** The reloader gives the endpoint the first height at which the file differs from the running schedule. The endpoint follows the heights in the heartbeats and statuses that it sends and
 receives, and stops before one names that block, or once it is the next. The process then replaces itself, as for a new history. This is one mechanism for all three roles, and needs no new message.
 
+Seed 90004923 then showed a replica that was cut off during the change and first heard of it from a peer, so it exited with status 78. With a pending schedule, that cause now restarts the node too.
+
 A file that differs at a committed height is a reload failure, like any other file that the node cannot start from. `update` and `wait` check the ledger's schedules and the leader's committed
 height, and `wait` names the nodes that await a restart.
 

@@ -348,10 +348,12 @@ impl<M: Machine> Endpoint<M> {
                     Output::Send(peer, message) => self.update_link(now, peer, |link, context| {
                         link.send_message(now, message, context)
                     }),
-                    Output::Effect(effect) => {
-                        self.is_stopped |= matches!(effect, Effect::Stop(_));
-                        self.effects.push_back(effect);
+                    Output::Effect(Effect::Stop(cause)) => {
+                        self.is_stopped = true;
+                        let cause = self.height_limit.select_stop_cause(cause);
+                        self.effects.push_back(Effect::Stop(cause));
                     }
+                    Output::Effect(effect) => self.effects.push_back(effect),
                 }
             }
             next_input = loopback.pop_front();

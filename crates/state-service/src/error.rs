@@ -29,7 +29,7 @@ pub enum ReplicaError {
     )]
     DamagedWithoutPeer(StorageError),
     /// The cluster committed a block under other rules than this program's.
-    #[error(transparent)]
+    #[error("{0}")]
     ForeignRules(#[from] ForeignRules),
     /// Two attempts or two replicas produced different results for one block.
     #[error("results disagree at version {version}: {detail}")]

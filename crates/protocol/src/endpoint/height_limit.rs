@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use crate::{Message, Phase, RulesClaim};
+use crate::{ForeignRules, Message, Phase, RulesClaim};
 
 type StopCause = Box<dyn Error + Send + Sync>;
 
@@ -43,6 +43,15 @@ impl HeightLimit {
         self.limit = limit;
         let is_passed = |(height, _): &mut (u64, StopCause)| *height <= self.committed_height;
         self.limit.take_if(is_passed).is_none()
+    }
+
+    /// Returns the limit's cause in place of the machine's `cause`, if that is [`ForeignRules`]. A
+    /// replica that was cut off may first learn from a peer that the chain has passed the limit.
+    pub(super) fn select_stop_cause(&mut self, cause: StopCause) -> StopCause {
+        let first: &(dyn Error + 'static) = &*cause;
+        let mut causes = std::iter::successors(Some(first), |&it| it.source());
+        let has_foreign_rules = causes.any(|it| it.is::<ForeignRules>());
+        (self.limit.take_if(|_| has_foreign_rules)).map_or(cause, |(_, cause)| cause)
     }
 
     /// Returns the cause of the stop if `message` names a block at the limit, or if that block is

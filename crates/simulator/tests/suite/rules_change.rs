@@ -2,11 +2,14 @@
 
 use kiroa_coordinator::Overlap;
 use kiroa_protocol::Stage;
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, NodeSet, Phase, Scenario, Trigger, Workload};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Phase, Scenario, Trigger,
+    Workload,
+};
 use kiroa_types::NodeId;
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+    assert_scenario_passes, build_scenario, build_topology, create_fault, millis, name_replica,
 };
 
 /// Schedules rules 2 after `block_count` blocks, restarts two of four shards, adds `faults`, and then
@@ -63,4 +66,24 @@ fn logged_blocks_are_adopted_across_the_restart_p3() {
     let mut scenario = build_rules_change(40, vec![fault]);
     scenario.client.burst_length = 4;
     assert_scenario_passes(scenario, &COUNTERS);
+}
+
+/// The replica hears no leader, so a peer is the first to tell it of the blocks of rules 2.
+#[test]
+fn replica_that_catches_up_across_the_height_restarts_with_the_schedule() {
+    let replica = name_replica(0, 0);
+    let faults = vec![
+        create_fault(50..1000, replica, FaultKind::isolate_nodes()),
+        create_fault(
+            0..50,
+            NodeSet::Shards,
+            FaultKind::affect_links(replica.into(), FrameFilter::DataPath, FrameAction::Drop),
+        ),
+        create_fault(
+            50..2000,
+            replica,
+            FaultKind::affect_links(NodeSet::Coordinators, FrameFilter::All, FrameAction::Drop),
+        ),
+    ];
+    assert_scenario_passes(build_rules_change(10, faults), &COUNTERS);
 }
