@@ -87,10 +87,10 @@ class Cluster:
             time.sleep(0.05)
         raise RuntimeError(f"{name} is not ready; see its log in {self.directory}")
 
-    def inject_shard_faults(self, stop: threading.Event) -> int:
+    def inject_shard_faults(self, interval: float, stop: threading.Event) -> int:
         """Pauses or kills one shard at a time until `stop`, and returns the number of faults."""
         shards, fault_count = [name for name in self.ports if name.startswith("shard-")], 0
-        while not stop.wait(random.uniform(1, 3)):
+        while not stop.wait(random.uniform(0, 2 * interval)):
             name = random.choice([name for name in shards if not self.locks[name].locked()])
             with self.locks[name]:
                 process, is_killed = self.processes[name], random.random() < 0.5
@@ -226,7 +226,7 @@ def run_upgrade(arguments: argparse.Namespace, directory: Path, resources: ExitS
         stop = threading.Event()
         if not arguments.faults:
             stop.set()
-        faults = threads.submit(cluster.inject_shard_faults, stop)
+        faults = threads.submit(cluster.inject_shard_faults, arguments.fault_interval, stop)
         try:
             run_procedure(arguments, cluster)
             if submit.wait() != 0:
@@ -234,6 +234,9 @@ def run_upgrade(arguments: argparse.Namespace, directory: Path, resources: ExitS
         finally:
             stop.set()
     print(faults.result(), "pauses and kills of shards")
+    # A release before protocol 7 resumes after a divergence once the standby has taken over.
+    if logs := [it.name for it in path.glob("*.log") if "results disagree" in it.read_text()]:
+        raise RuntimeError(f"commits were stopped by a divergence; see {logs} with --keep")
     results, expected = (directory / "results.jsonl"), (workload / "expected.jsonl")
     check_results(parse_lines(results.read_text()), parse_lines(expected.read_text()))
 
@@ -251,6 +254,7 @@ def main() -> None:
     parser.add_argument("--layout", default="--replicas 3 --coordinators 2")
     parser.add_argument("--rules-height", type=int, help="the first height of rules 2")
     parser.add_argument("--faults", action="store_true")
+    parser.add_argument("--fault-interval", type=float, default=0.5, help="mean seconds")
     parser.add_argument("--commit-timeout", default="10s", help="the longest time without a commit")
     parser.add_argument("--keep", action="store_true", help="keeps the cluster and its logs")
     arguments = parser.parse_args()
