@@ -30,6 +30,7 @@ pub(crate) trait Process: Send {
     fn set_peers(&mut self, peers: &[NodeId]);
     fn set_generations(&mut self, generations: Generations);
     fn set_height_limit(&mut self, height: u64, cause: &str) -> bool;
+    fn set_protocol_version(&mut self, protocol_version: u16);
     fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers);
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId);
     fn handle_frame(&mut self, now: Timestamp, peer: NodeId, frame: Frame);
@@ -50,6 +51,10 @@ pub(crate) fn unwrap_payload<T: 'static>(payload: Payload) -> T {
 impl<M: Machine> Process for Endpoint<M> {
     fn set_peers(&mut self, peers: &[NodeId]) {
         Endpoint::set_peers(self, peers);
+    }
+
+    fn set_protocol_version(&mut self, protocol_version: u16) {
+        Endpoint::set_protocol_version(self, protocol_version);
     }
 
     fn set_generations(&mut self, generations: Generations) {

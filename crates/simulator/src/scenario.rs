@@ -57,6 +57,9 @@ pub struct Scenario {
     /// Whether a partition may lose more disks than its replica count tolerates. Once it has, the
     /// cluster need not make progress, but must still give no wrong answer.
     pub may_exceed_tolerance: bool,
+    /// By this time every node has loaded the current protocol version. Before half of it, all use
+    /// the previous one.
+    pub finalization_time: Duration,
     /// The simulated time within which required progress must happen.
     pub progress_timeout: Duration,
     /// The periods of faults. After each, all faults end and the cluster must recover.
@@ -250,6 +253,7 @@ impl Scenario {
             are_builds_mixed: false,
             are_rules_mixed: false,
             may_exceed_tolerance: false,
+            finalization_time: Duration::ZERO,
             progress_timeout: Duration::from_secs(30),
             phases: vec![Phase::default()],
         }

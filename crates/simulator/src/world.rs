@@ -13,6 +13,7 @@ mod segments;
 mod slow_disk;
 mod targets;
 mod trace;
+mod upgrade;
 
 use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
 
@@ -453,6 +454,7 @@ impl<'a> World<'a> {
             NodeInput::Frame { sender, .. } => self.nodes[sender].id,
             _ => self.nodes[index].id,
         };
+        let protocol_version = self.get_protocol_version(index);
         let node = &mut self.nodes[index];
         let (local_time, running_time) = (
             self.now + node.clock_offset,
@@ -461,6 +463,7 @@ impl<'a> World<'a> {
         let Some(process) = &mut node.process else {
             return Ok(());
         };
+        process.set_protocol_version(protocol_version);
         match input {
             NodeInput::Frame { bytes, .. } => {
                 let frame = Frame::decode(&bytes)

@@ -26,6 +26,10 @@ impl Scenario {
         scenario.draw_backlog(&mut Random::new(seed, 120));
         scenario.draw_long_jobs(&mut Random::new(seed, 111));
         scenario.draw_rules_change(&mut Random::new(seed, 131));
+        let random = &mut Random::new(seed, 117);
+        if random.draw_bool(0.2) {
+            scenario.finalization_time = random.draw_log_uniform(millis(500), millis(30_000));
+        }
         scenario
     }
 

@@ -122,6 +122,7 @@ impl World<'_> {
             Hop::FromRelay { .. } => None,
         };
         if let Some(message) = &frame.message {
+            self.check_message_version(message)?;
             if let Some(destination) = destination {
                 let to = self.nodes[destination].id;
                 self.check_message(sender, to, message)?;

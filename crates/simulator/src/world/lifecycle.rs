@@ -108,7 +108,12 @@ impl World<'_> {
         kiroa_types::BuildId(node.map_or(0, |node| node.boot_count))
     }
 
-    fn create_process(&mut self, id: NodeId, revision: usize) -> Box<dyn Process> {
+    fn create_process(
+        &mut self,
+        id: NodeId,
+        revision: usize,
+        protocol_version: u16,
+    ) -> Box<dyn Process> {
         let (topology, options, incarnation) = (
             self.revisions[revision].topology,
             &self.scenario.options,
@@ -135,7 +140,7 @@ impl World<'_> {
             }
             NodeId::State { .. } => {
                 let disk = ReplicaDisk {
-                    protocol_version: kiroa_types::PROTOCOL_VERSION,
+                    protocol_version,
                     disk: Arc::new(self.checker.replicas[&id].disk.clone()),
                     identity: self.checker.build_identity(id),
                     history_id: self.revisions[revision].history_id,
@@ -159,7 +164,10 @@ impl World<'_> {
         if matches!(id, NodeId::State { .. }) {
             self.checker.record_start(id);
         }
-        let process = self.create_process(id, self.nodes[index].revision.stored);
+        let protocol_version = self.get_protocol_version(index);
+        let mut process =
+            self.create_process(id, self.nodes[index].revision.stored, protocol_version);
+        process.set_protocol_version(protocol_version);
         self.nodes[index].process = Some(process);
         self.nodes[index].clock_offset = self.random.choose_item(&[0, 1_000_000].map(millis));
         self.load_revision(index, true);

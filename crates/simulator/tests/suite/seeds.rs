@@ -25,7 +25,7 @@ const REQUIRED_COUNTERS: &str = "
     error.timeout error.unknown_version
     fault.crash fault.during_checkpoint fault.during_log_write fault.during_recovery
     fault.in_mid_block fault.one_way_link fault.pause fault.power_loss_of_all_nodes fault.replay
-    fault.replay_after_restart fault.stalled_jobs fault.long_job fault.two_way_link
+    fault.replay_after_restart fault.stalled_jobs fault.long_job check.previous_protocol fault.two_way_link
     frame.data_path_blocked frame.duplicated frame.connection_stalled frame.lost frame.partitioned
     frame.reordered frame.repeated_late frame.stalled frame.tail_delayed
     node.attempt_retries node.catch_up_records node.catch_up_snapshots node.checkpoints
