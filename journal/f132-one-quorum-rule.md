@@ -20,7 +20,8 @@ call it. The simulator's checker keeps its own, on purpose.
 
 **Cause.** The wait ended only for a failed call or for damage, because a copy can take any time.
 
-**Fix.** The wait follows progress. If a voter has neither received a byte nor written for 20 s, the command fails and names it and the remedies. That also covers a cut link.
+**Fix.** The wait follows progress. If a voter has been idle for 20 s since its last received byte, the command fails and names it and the remedies. That also covers a cut link.
+A write only pauses that timeout. At first it restarted it, and the command still hung in most runs on a loaded machine.
 
 A comparison of revisions before the detachment was rejected. An older revision usually has the address, since the last one of a change need not be published at once, so it would refuse good recoveries.
 

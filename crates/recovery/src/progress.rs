@@ -33,13 +33,21 @@ pub struct StalledCopy(NodeId);
 /// The progress of the replicas that copy from their sources.
 #[derive(Default)]
 pub struct CopyProgress {
-    /// For each replica, the bytes that it has received, and when it was last seen to advance.
-    receivers: BTreeMap<NodeId, (u64, Duration)>,
+    /// The last sample of each replica.
+    receivers: BTreeMap<NodeId, CopySample>,
+}
+
+struct CopySample {
+    time: Duration,
+    byte_count: u64,
+    /// The time without a write since `byte_count` last changed.
+    idle_time: Duration,
 }
 
 impl CopyProgress {
     /// Records that `receiver` had `evidence` and had received `byte_count` bytes at time `now`. Fails
-    /// if it has been idle for 20 s. A replica that writes or hashes does not report itself as detached.
+    /// if it has been idle for 20 s since its last byte. A replica that writes or hashes does not report
+    /// itself as detached. That only pauses the timeout, because it is no proof of progress.
     pub fn record_sample(
         &mut self,
         now: Duration,
@@ -47,11 +55,20 @@ impl CopyProgress {
         evidence: &ReplicaEvidence,
         byte_count: u64,
     ) -> Result<(), StalledCopy> {
-        let last = self.receivers.entry(receiver).or_insert((byte_count, now));
-        if !evidence.is_detached || last.0 != byte_count {
-            *last = (byte_count, now);
-        }
-        match now - last.1 < COPY_TIMEOUT {
+        let idle_time = match self.receivers.get(&receiver) {
+            Some(last) if last.byte_count == byte_count => match evidence.is_detached {
+                true => last.idle_time + (now - last.time),
+                false => last.idle_time,
+            },
+            _ => Duration::ZERO,
+        };
+        let sample = CopySample {
+            time: now,
+            byte_count,
+            idle_time,
+        };
+        self.receivers.insert(receiver, sample);
+        match idle_time < COPY_TIMEOUT {
             true => Ok(()),
             false => Err(StalledCopy(receiver)),
         }

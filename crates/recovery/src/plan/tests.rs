@@ -430,9 +430,10 @@ fn copy_is_stalled_after_20_seconds_without_a_received_byte_or_a_write() {
         (0, 0, true, false),
         (19, 0, true, false),
         (30, 5, true, false),
+        (40, 5, true, false),
         (90, 5, false, false),
-        (109, 5, true, false),
-        (110, 5, true, true),
+        (99, 5, true, false),
+        (100, 5, true, true),
     ] {
         let evidence = ReplicaEvidence {
             is_detached,
