@@ -173,6 +173,10 @@ impl Intake {
                 self.offer_run(&digest, &run, attempt, scope);
             }
         }
+        // Other cuts of the block, and its rivals, would be verified at the same priority.
+        if live.is_final {
+            self.store.cancel_unassigned_runs(live.session.height);
+        }
     }
 
     /// Starts the slices of `attempt` that wait for `run`, and then its verification: the summary

@@ -78,6 +78,18 @@ impl RunStore {
         }
     }
 
+    /// Cancels the verification of the runs of `height` that no attempt holds. They stay stored, and
+    /// an assignment starts it again.
+    pub(crate) fn cancel_unassigned_runs(&mut self, height: u64) {
+        for (rank, digest) in self.digests.range((height, 0)..=(height, u64::MAX)) {
+            let run = &self.runs[digest].1;
+            if Arc::strong_count(run) == 1 {
+                run.cancel_jobs();
+                self.unverified.remove(rank);
+            }
+        }
+    }
+
     /// Evicts the oldest preloaded batches, and the runs of the height that is needed last. Within
     /// a height the oldest run goes first, because abandoned proposals precede the final block.
     /// A run that an attempt holds stays and counts, since evicting it would free nothing.

@@ -24,6 +24,8 @@ pub(crate) struct Verification {
     chunk_size: usize,
     /// The lowest height at which its jobs were queued.
     queued_height: AtomicU64,
+    /// Jobs that were queued before the last cancellation are skipped.
+    cancellation_count: AtomicU64,
     /// The verdicts of each chunk. Only the state machine sets them.
     chunks: Vec<OnceLock<Vec<bool>>>,
 }
@@ -32,6 +34,7 @@ pub(crate) struct Verification {
 pub(crate) struct VerificationJob {
     verification: Weak<Verification>,
     chunk: usize,
+    cancellation_count: u64,
 }
 
 /// The result of a [`VerificationJob`].
@@ -60,6 +63,7 @@ impl Verification {
             transactions,
             chunk_size,
             queued_height: AtomicU64::new(u64::MAX),
+            cancellation_count: AtomicU64::new(0),
             chunks: vec![OnceLock::new(); count.div_ceil(chunk_size)],
         })
     }
@@ -82,7 +86,14 @@ impl Verification {
         chunks.map(|chunk| VerificationJob {
             verification: Arc::downgrade(self),
             chunk,
+            cancellation_count: self.cancellation_count.load(Ordering::Relaxed),
         })
+    }
+
+    /// Skips the queued jobs. [`Self::take_jobs`] then returns their chunks again.
+    pub(crate) fn cancel_jobs(&self) {
+        self.cancellation_count.fetch_add(1, Ordering::Relaxed);
+        self.queued_height.store(u64::MAX, Ordering::Relaxed);
     }
 
     pub(crate) fn count_verified_chunks(&self) -> u64 {
@@ -109,11 +120,14 @@ impl Verification {
 
 impl VerificationJob {
     pub(crate) fn run(self, runtime: &dyn Runtime) -> VerifiedChunk {
-        let is_unverified = |it: &Arc<Verification>| it.chunks[self.chunk].get().is_none();
+        let is_needed = |it: &Arc<Verification>| {
+            it.chunks[self.chunk].get().is_none()
+                && it.cancellation_count.load(Ordering::Relaxed) == self.cancellation_count
+        };
         let verdicts = self
             .verification
             .upgrade()
-            .filter(is_unverified)
+            .filter(is_needed)
             .map(|verification| {
                 let chunk: Vec<&[u8]> = verification.transactions
                     [self.chunk * verification.chunk_size..]
@@ -133,7 +147,9 @@ impl VerificationJob {
 impl VerifiedChunk {
     /// Stores the verdicts in their verification, if it still has an owner.
     pub(crate) fn store_verdicts(self) {
-        if let Some(verification) = self.job.verification.upgrade() {
+        if let Some(verification) = self.job.verification.upgrade()
+            && !self.verdicts.is_empty()
+        {
             verification.chunks[self.job.chunk].get_or_init(|| self.verdicts);
         }
     }

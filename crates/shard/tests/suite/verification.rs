@@ -254,3 +254,19 @@ fn batch_of_a_proposal_is_freed_only_if_that_became_final() {
         assert_eq!(cluster.sum_metric("run_bytes"), 0);
     }
 }
+
+/// A client that changes its coordinator may cut its block again, and upload both sets of runs.
+#[test]
+fn final_assignment_skips_the_queued_verification_of_other_cuts_until_one_is_assigned() {
+    let mut cluster = create_cluster();
+    let other_cut = get_whole_run(&cluster);
+    cluster.upload_run(Some(2), &other_cut);
+    cluster.start_attempt(2);
+    cluster.run_shards();
+    cluster.finish_attempt("two runs");
+    assert_verified_once(&cluster);
+    assign_run(&mut cluster, &other_cut, false);
+    cluster.finish_attempt("the cancelled run");
+    let verified_count = cluster.sum_metric("verified_transactions");
+    assert_eq!(verified_count, 2 * TRANSACTION_COUNT);
+}
