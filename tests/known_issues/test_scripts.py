@@ -30,10 +30,11 @@ DETERMINISTIC_SCRIPTS = [
     "libraries/first_process_of_container_ignores_sigterm",
     "libraries/python_gateway_client_raises_key_error_behind_proxy",
 ]
-# They keep all cores busy for minutes, and run only with `-m benchmark`.
+# They measure a sustained load for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
     "gateway/concurrent_batches_never_commit",
     "history/retained_blocks_exceed_replica_memory_limit",
+    "storage/restarted_paged_replica_never_catches_up",
 ]
 # They run in their own mount namespace, so that no mount outlasts them.
 MOUNTING_SCRIPTS = ["membership/power_loss_after_publication_stops_every_node"]
@@ -73,13 +74,16 @@ OTHER_SCRIPTS = [
     "membership/move_stalls_blocks_until_shards_have_the_change",
     "membership/overlapping_moves_put_majority_in_one_zone",
     "membership/recover_refuses_partition_with_older_survivor",
+    "membership/repeated_restore_from_running_backup_starts_again",
     "membership/replica_with_hung_load_is_never_demoted",
     "membership/split_drops_proofs_of_retained_heights",
     "membership/split_with_lagging_children_never_ends",
     "membership/stopped_node_logs_other_lines_after_the_cause",
     "membership/up_never_restarts_emptied_parent",
     "operations/older_directory_issues_revoked_keys",
+    "storage/large_block_exceeds_memory_limit",
     "storage/replica_with_hung_reads_keeps_its_vote",
+    "storage/transfer_on_slow_link_repeats_its_pieces",
 ]
 
 
