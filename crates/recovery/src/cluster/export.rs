@@ -98,15 +98,21 @@ impl ExportSource {
         if options.partitions.is_empty() {
             options.partitions.extend(partitions.clone());
         }
-        Ok(Self {
+        let source = Self {
             runtime,
             client,
             transfer_client,
             options,
             layout,
-            preferred_replicas: partitions.map(|_| AtomicU16::new(0)).collect(),
+            preferred_replicas: partitions
+                .clone()
+                .map(|_| AtomicU16::new(u16::MAX))
+                .collect(),
             surveyed_replicas: OnceLock::new(),
-        })
+        };
+        // This selects the first replica of `layout`. After a split, index 0 is a parent with other keys.
+        partitions.for_each(|partition| source.skip_replica(partition));
+        Ok(source)
     }
 
     /// Returns the client, whose directory names the cluster.
