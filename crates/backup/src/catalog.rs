@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BackupError,
     base::{BaseIndex, PartName},
-    error::Result,
+    error::{MISSING_REASON, Result},
     log::LogName,
     object::report_damage,
     store::Store,
@@ -103,11 +103,13 @@ impl Catalog {
     }
 
     fn read_base(&self, store: &Store, height: u64) -> Result<BaseIndex> {
-        let base: BaseIndex = store.read_object(&BaseIndex::format_name(height))?.body;
+        let base: BaseIndex = store
+            .read_listed_object(&BaseIndex::format_name(height))?
+            .body;
         match base.parts.iter().find(|part| !self.parts.contains(part)) {
             Some(part) => Err(report_damage(
                 &store.format_path(&part.to_string()),
-                "it is missing",
+                MISSING_REASON,
             )),
             None => Ok(base),
         }
@@ -238,6 +240,21 @@ mod tests {
             [2, 3, 6, 8, 13, 14].map(find_end),
             [None, Some(9), Some(7), Some(9), None, Some(20)]
         );
+    }
+
+    #[test]
+    fn listed_index_that_is_not_found_is_no_damage_to_the_writer() {
+        let (runtime, directory) = (
+            tokio::runtime::Runtime::new().unwrap(),
+            tempfile::tempdir().unwrap(),
+        );
+        let location = crate::Location::Directory(directory.path().to_owned());
+        let store =
+            Store::create_locked(runtime.handle().clone(), location, is_object_name).unwrap();
+        let read_base = |store| separate_damage(Catalog::default().read_base(store, 1));
+        assert!(matches!(read_base(&store), Err(BackupError::Store { .. })));
+        // The writer may have deleted it since a reader's listing.
+        assert!(matches!(read_base(&store.open_reader()), Ok(Err(_))));
     }
 
     #[test]

@@ -67,6 +67,23 @@ fn join_headers(parts: &[CommittedHeader]) -> Result<RootedHeader> {
     Ok(joined)
 }
 
+/// Returns each key byte of `partition` with its part of `write_set`. It refuses a change of another key.
+fn divide_partition_write_set(
+    write_set: &[u8],
+    partition: usize,
+    partition_count: usize,
+) -> Result<Vec<(usize, Vec<u8>)>> {
+    let parts = kiroa_trie::divide_write_set(write_set).map_err(StorageError::from)?;
+    let (own_parts, other_parts): (Vec<_>, _) = (parts.into_iter().enumerate())
+        .partition(|(key_byte, _)| key_byte * partition_count / KEY_BYTE_COUNT == partition);
+    match other_parts.iter().find(|(_, part)| !part.is_empty()) {
+        None => Ok(own_parts),
+        Some((key_byte, _)) => Err(BackupError::Invalid(format!(
+            "a write set of partition {partition} of {partition_count} has a key that begins with {key_byte:02x}"
+        ))),
+    }
+}
+
 impl ClusterReader {
     /// Opens a cluster directory or a client's bundle. A call fails once no replica of a partition
     /// has answered usefully for `timeout`.
@@ -120,7 +137,9 @@ impl ClusterReader {
 
     /// Returns the status of a coordinator that has won its election.
     fn query_leader_status(&self) -> Result<ClusterStatus> {
-        let (_, status) = self.runtime.block_on(self.source.client().get_status())?;
+        let (_, status) = self
+            .runtime
+            .block_on(self.source.client().discover_status())?;
         match is_elected(&status) {
             true => Ok(status),
             false => Err(ClientError::from(status.problem.unwrap_or(ApiError::NotActive)).into()),
@@ -350,16 +369,12 @@ impl ClusterReader {
             if parent.version.derive_child(&joined.header.block_hash) != joined.header.version {
                 return Err(BackupError::Diverged(parent.version.height));
             }
-            let key_byte_count = KEY_BYTE_COUNT / records.len();
             for (partition, record) in records.iter().enumerate() {
-                let divided =
-                    kiroa_trie::divide_write_set(&record.write_set).map_err(StorageError::from)?;
-                let pairs = parts.iter_mut().zip(divided);
-                for (write_sets, part) in
-                    pairs.skip(partition * key_byte_count).take(key_byte_count)
+                for (key_byte, part) in
+                    divide_partition_write_set(&record.write_set, partition, records.len())?
                 {
                     byte_count += part.len();
-                    write_sets.push(part.into());
+                    parts[key_byte].push(part.into());
                 }
             }
             parent = joined.header;

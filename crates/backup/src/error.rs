@@ -84,7 +84,14 @@ pub enum BackupError {
     Snapshot(#[from] SnapshotError),
 }
 
+/// The reason of [`BackupError::Damaged`] for an object that the store does not find.
+pub(crate) const MISSING_REASON: &str = "it is missing";
+
 impl BackupError {
+    pub(crate) fn is_missing_object(&self) -> bool {
+        matches!(self, Self::Damaged { reason, .. } if reason == MISSING_REASON)
+    }
+
     /// Returns whether a backup must stop, because no retry can succeed.
     pub fn is_fatal(&self) -> bool {
         matches!(

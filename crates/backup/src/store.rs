@@ -19,7 +19,7 @@ use tokio::{runtime::Handle, task::JoinHandle};
 use crate::{
     BackupError,
     bucket::connect_bucket,
-    error::Result,
+    error::{MISSING_REASON, Result},
     lock::{FileLock, Lease, LocationLock},
     object::{Chunk, Object, encode_object, find_index_end, report_damage},
 };
@@ -287,7 +287,7 @@ impl Store {
     fn convert_read_error(&self, name: &str, error: object_store::Error) -> BackupError {
         match error {
             object_store::Error::NotFound { .. } => {
-                report_damage(&self.format_path(name), "it is missing")
+                report_damage(&self.format_path(name), MISSING_REASON)
             }
             error => wrap_cause("read", self.format_path(name))(error),
         }
@@ -308,6 +308,25 @@ impl Store {
     /// Reads the whole object `name`.
     pub(crate) fn read_object<T: DeserializeOwned>(&self, name: &str) -> Result<Content<T>> {
         self.read_first_object([name.to_owned()].into_iter())
+    }
+
+    /// Reads the object `name` of a listing, and again if it appears damaged. Only the holder of the
+    /// lock removes objects, so to that holder a missing one is a failure of the store.
+    pub(crate) fn read_listed_object<T: DeserializeOwned>(&self, name: &str) -> Result<Content<T>> {
+        let result = match self.read_object(name) {
+            Err(BackupError::Damaged { .. }) => self.read_object(name),
+            result => result,
+        };
+        match result {
+            Err(error) if error.is_missing_object() && self.lock.is_some() => {
+                Err(self.report_unreadable_object(name))
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) fn report_unreadable_object(&self, name: &str) -> BackupError {
+        wrap_cause("read", self.format_path(name))("the store lists it, but does not find it")
     }
 
     /// Reads the first of `names`, and begins to download the next ones for later calls.

@@ -7,6 +7,7 @@
 mod integrity;
 
 use std::{
+    collections::BTreeMap,
     num::NonZeroU64,
     path::Path,
     thread,
@@ -81,7 +82,8 @@ pub struct BackupWriter {
     /// When a leader last had no block above the log's end.
     log_current_at: Option<SystemTime>,
     pending_base: Option<PendingBase>,
-    base_check: Option<BaseCheck>,
+    /// The running checks, by the height of their base.
+    base_checks: BTreeMap<u64, BaseCheck>,
     /// The base that has passed its check since the last deletion of expired objects.
     confirmed_height: Option<u64>,
     /// Whether the latest base is from another process, and is to be checked.
@@ -116,7 +118,7 @@ impl BackupWriter {
             polled_at: None,
             log_current_at: None,
             pending_base: None,
-            base_check: None,
+            base_checks: BTreeMap::new(),
             confirmed_height: None,
             should_check_latest_base: false,
             scrubber: Scrubber::new(options.max_base_rate, options.base_interval),
@@ -205,7 +207,8 @@ impl BackupWriter {
                     "the cluster no longer has the next block, so the backup has a gap"
                 );
                 self.metrics.0.lock().gap_count += 1;
-                (self.log_end, self.pending_base, self.base_check) = (None, None, None);
+                (self.log_end, self.pending_base) = (None, None);
+                self.base_checks.clear();
                 (self.polled_at, self.log_current_at) = (None, None);
                 return self.extend_log(last_height, fine);
             }
@@ -230,7 +233,7 @@ impl BackupWriter {
     }
 
     /// Returns the leader's committed header, and when it was asked. It waits for a leader up to
-    /// the timeout.
+    /// the timeout, and meanwhile copies blocks and parts from the replicas.
     fn wait_for_leader(&mut self) -> Result<(Header, Instant)> {
         let start = Instant::now();
         loop {
@@ -239,15 +242,22 @@ impl BackupWriter {
                 Err(error) if !error.is_fatal() => error,
                 result => return Ok((result?, polled_at)),
             };
+            let mut is_copying = false;
             // The last blocks matter most when the cluster has failed, and replicas may still have them.
             if let Some(heights) = self.cluster.query_heights() {
                 while self.extend_log(*heights.end(), None)?.get_height() < *heights.end() {}
                 self.update_head()?;
+                self.select_base(true);
+                is_copying =
+                    (self.pending_base.as_ref()).is_some_and(|it| it.find_next_prefix().is_some());
+                self.advance_base()?;
             }
             if start.elapsed() >= self.cluster.timeout {
                 return Err(error);
             }
-            thread::sleep(RETRY_INTERVAL);
+            if !is_copying {
+                thread::sleep(RETRY_INTERVAL);
+            }
         }
     }
 
@@ -279,13 +289,35 @@ impl BackupWriter {
         self.update_head()
     }
 
-    /// Resumes the last unfinished base of the log, or begins one if that is due.
-    fn select_base(&self) -> Option<PendingBase> {
-        let (span, latest) = (self.catalog.list_spans().pop()?, self.find_latest_base());
-        let is_resumable =
-            |height: &u64| span.contains(height) && latest.is_none_or(|base| base.height < *height);
+    /// Returns whether a base of `height` would be in the last span of the log, and its latest.
+    fn is_new_base_height(&self, height: u64) -> bool {
+        (self.catalog.list_spans().pop()).is_some_and(|span| span.contains(&height))
+            && self
+                .find_latest_base()
+                .is_none_or(|base| base.height < height)
+    }
+
+    /// Returns the height of the last unfinished base of the log.
+    fn find_resumable_height(&self) -> Option<u64> {
         let last_part_height = self.catalog.parts.last().map(|part| part.base_height);
-        if let Some(height) = last_part_height.filter(is_resumable) {
+        last_part_height.filter(|&height| self.is_new_base_height(height))
+    }
+
+    /// Sets `pending_base` if there is none, and one can be resumed or is due.
+    fn select_base(&mut self, is_log_current: bool) {
+        // Bases without a pause would cancel every check, and so stop the expiry.
+        if self.pending_base.is_none() && self.base_checks.is_empty() {
+            self.pending_base = self.find_next_base(is_log_current);
+            // A resumed base may have other parts than the confirmed one of its height.
+            self.confirmed_height
+                .take_if(|_| self.pending_base.is_some());
+        }
+    }
+
+    /// Returns the last unfinished base of the log, or a new one if that is due.
+    fn find_next_base(&self, is_log_current: bool) -> Option<PendingBase> {
+        let (span, latest) = (self.catalog.list_spans().pop()?, self.find_latest_base());
+        if let Some(height) = self.find_resumable_height() {
             let parts = self.catalog.list_consecutive_parts(height);
             tracing::info!(height, part_count = parts.len(), "resuming a base");
             return Some(PendingBase { height, parts });
@@ -294,7 +326,7 @@ impl BackupWriter {
             latest.is_none_or(|base| measure_age(base.completed_at) >= self.options.base_interval);
         // A base at the end of a log that lags would need blocks that the cluster may have dropped.
         let height = Some(*span.end())
-            .filter(|it| is_due && self.polled_at.is_some() && is_resumable(it))?;
+            .filter(|&it| is_due && is_log_current && self.is_new_base_height(it))?;
         tracing::info!(height, "beginning a base");
         Some(PendingBase {
             height,
@@ -372,13 +404,7 @@ impl BackupWriter {
                 self.reload_catalog()?;
             }
             self.advance_log()?;
-            // Bases without a pause would cancel every check, and so stop the expiry.
-            if self.pending_base.is_none() && self.base_check.is_none() {
-                self.pending_base = self.select_base();
-                // A resumed base may have other parts than the confirmed one of its height.
-                self.confirmed_height
-                    .take_if(|_| self.pending_base.is_some());
-            }
+            self.select_base(self.polled_at.is_some());
         }
         self.advance_base()?;
         if self.polled_at.is_none() || self.pending_base.is_some() {
@@ -425,7 +451,16 @@ impl BackupWriter {
     /// Returns the highest restorable height once the backup has every block that was committed
     /// before the call, and any base that is due. It also reads a sample of the objects again.
     pub fn run_once(&mut self) -> Result<u64> {
-        let height = self.run_until_current()?;
+        let height = match self.run_until_current() {
+            Err(error) if self.can_free_space(&error) => {
+                tracing::warn!(%error, "deleting expired objects before another attempt");
+                while !self.delete_expired_objects()? {
+                    thread::sleep(RETRY_INTERVAL);
+                }
+                self.run_until_current()?
+            }
+            result => result?,
+        };
         let mut is_intact = self.scrub_object()?;
         while !self.scrubber.has_read_sample() {
             is_intact &= self.scrub_object()?;
@@ -451,6 +486,14 @@ impl BackupWriter {
             };
             tracing::warn!(%error, "the backup makes no progress");
             self.metrics.0.lock().error_count += 1;
+            // The check that precedes the deletion continues across further failed steps.
+            if self.can_free_space(&error) {
+                match self.delete_expired_objects() {
+                    Err(error) if error.is_fatal() => return error,
+                    Err(error) => tracing::warn!(%error, "cannot delete expired objects"),
+                    Ok(_) => {}
+                }
+            }
             thread::sleep(self.options.log_interval);
         }
     }

@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use futures::future::join_all;
 use kiroa_api::proto::{self, diagnostics_client::DiagnosticsClient};
 use kiroa_config::NodeAddress;
+use kiroa_protocol::api::ClusterStatus;
 use kiroa_types::NodeId;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use crate::{Client, client::Connection, directory::Coordinators, nodes::call_node};
+use crate::{Client, ClientError, client::Connection, directory::Coordinators, nodes::call_node};
 
 /// The time before each round of questions. A takeover by a known standby ends sooner.
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,6 +43,23 @@ impl Client {
             .directory
             .update_coordinators(parse_coordinators(list)?);
         Some(())
+    }
+
+    /// Like [`Self::get_status`], but if no coordinator is active, it asks every node for its
+    /// coordinators, and repeats the call if those differ.
+    pub async fn discover_status(&self) -> Result<(u16, ClusterStatus), ClientError> {
+        let previous = self.shared.directory.get_revision();
+        let answer = self.get_status().await;
+        if answer.as_ref().is_ok_and(|(_, status)| status.is_active) {
+            return answer;
+        }
+        let nodes = self.get_config().list_nodes().into_iter();
+        join_all(nodes.map(|node| self.fetch_coordinators(node))).await;
+        let current = self.shared.directory.get_revision();
+        match current.coordinators.addresses == previous.coordinators.addresses {
+            true => answer,
+            false => self.get_status().await,
+        }
     }
 
     /// Asks random nodes for their coordinators, in each round for which `is_leader_lost`.

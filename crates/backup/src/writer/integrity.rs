@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use super::BackupWriter;
 use crate::{
     BackupError,
-    base::BaseIndex,
+    base::{BaseIndex, PartName},
     base_check::BaseCheck,
     catalog::{Catalog, Head, separate_damage},
     error::Result,
@@ -34,7 +34,8 @@ impl BackupWriter {
                 tracing::warn!(cause, "a base is unusable");
             }
             (self.catalog, self.log_end) = (catalog, None);
-            (self.pending_base, self.base_check, self.confirmed_height) = (None, None, None);
+            (self.pending_base, self.confirmed_height) = (None, None);
+            self.base_checks.clear();
             (self.polled_at, self.log_current_at) = (None, None);
             let result = self.find_log_end();
             self.update_metrics();
@@ -48,7 +49,7 @@ impl BackupWriter {
     /// Sets `log_end`. It quarantines the damaged objects at the end, whose blocks are then fetched again.
     fn find_log_end(&mut self) -> Result<()> {
         while let Some(&name) = self.catalog.log.iter().max_by_key(|it| it.last_height) {
-            match separate_damage(self.store.read_object::<LogIndex>(&name.to_string()))? {
+            match separate_damage(self.store.read_listed_object::<LogIndex>(&name.to_string()))? {
                 Ok(batch) => {
                     batch
                         .body
@@ -69,14 +70,24 @@ impl BackupWriter {
         if let BackupError::Damaged { path, .. } = error
             && let Some(name) = path.strip_prefix(&self.store.format_path(""))
         {
-            self.store.quarantine_object(name)?;
+            // An object that a read does not find may be intact, so only a listing shows its loss.
+            if !error.is_missing_object() {
+                self.store.quarantine_object(name)?;
+            }
             self.reload_catalog()?;
+            if self.catalog.has_object(name) {
+                return Err(self.store.report_unreadable_object(name));
+            }
         }
         Ok(())
     }
 
     /// Removes `base`, whose records are wrong although their checksums are right.
     fn discard_base(&mut self, base: &BaseIndex) -> Result<()> {
+        tracing::warn!(
+            height = base.height,
+            "discarding a base that has failed its check"
+        );
         let parts = self.catalog.parts.iter();
         let parts = parts.filter(|it| it.base_height == base.height);
         let names = Vec::from_iter(parts.map(ToString::to_string));
@@ -96,7 +107,7 @@ impl BackupWriter {
         if self.confirmed_height == Some(base.height) {
             return Ok(true);
         }
-        let check = self.base_check.take();
+        let check = self.base_checks.remove(&base.height);
         let check = check.filter(|it| it.base.parts == base.parts);
         let check = check.unwrap_or_else(|| {
             let (log, max_rate) = (self.catalog.log.clone(), self.options.max_base_rate);
@@ -104,7 +115,7 @@ impl BackupWriter {
         });
         let error = match check.wait_for_result(self.get_log_delay()) {
             None => {
-                self.base_check = Some(check);
+                self.base_checks.insert(base.height, check);
                 return Ok(false);
             }
             Some(Ok(())) => {
@@ -135,18 +146,32 @@ impl BackupWriter {
         }
     }
 
+    fn find_retained_height(&self) -> u64 {
+        let cutoff = SystemTime::now().checked_sub(self.options.retention);
+        cutoff.map_or(0, |cutoff| self.catalog.find_retained_height(cutoff))
+    }
+
+    /// Returns whether deleting expired objects may remove the cause of `error`, such as a full disk.
+    pub(super) fn can_free_space(&self, error: &BackupError) -> bool {
+        matches!(error, BackupError::Store { .. })
+            && self.catalog.has_objects_below(self.find_retained_height())
+    }
+
     /// Deletes what the retention no longer needs, the bases that are replaced, and the parts of
     /// abandoned ones. Returns `false` while it checks the base that must replace earlier ones.
     pub(super) fn delete_expired_objects(&mut self) -> Result<bool> {
-        let cutoff = SystemTime::now().checked_sub(self.options.retention);
-        let min_height = cutoff.map_or(0, |cutoff| self.catalog.find_retained_height(cutoff));
+        let min_height = self.find_retained_height();
         if self.catalog.has_objects_below(min_height)
             && let Some(Ok(base)) = self.catalog.bases.get(&min_height).cloned()
             && !self.confirm_base(&base)?
         {
             return Ok(false);
         }
-        (self.confirmed_height, self.base_check) = (None, None);
+        let pending_height = self.pending_base.as_ref().map(|it| it.height);
+        let unfinished_height = pending_height.or(self.find_resumable_height());
+        self.confirmed_height = None;
+        self.base_checks
+            .retain(|&height, _| Some(height) == pending_height);
         let covered_heights = self.catalog.list_covered_heights();
         let Catalog { log, parts, bases } = &mut self.catalog;
         let is_obsolete = |height: &u64, base: &Result<BaseIndex, String>| {
@@ -159,9 +184,12 @@ impl BackupWriter {
         self.store.delete_objects(names.collect())?;
         bases.retain(|height, base| !is_obsolete(height, base));
 
+        let is_needed = |part: &PartName| {
+            bases.contains_key(&part.base_height) || Some(part.base_height) == unfinished_height
+        };
         let part_names = parts
             .iter()
-            .filter(|it| !bases.contains_key(&it.base_height))
+            .filter(|it| !is_needed(it))
             .map(ToString::to_string);
         let log_names = log.iter().take_while(|it| it.parent_height < min_height);
         let log_names = log_names
@@ -175,7 +203,7 @@ impl BackupWriter {
                 "deleting expired objects"
             );
             self.store.delete_objects(names)?;
-            parts.retain(|it| bases.contains_key(&it.base_height));
+            parts.retain(is_needed);
             log.retain(|name| name.last_height >= min_height);
         }
         Ok(true)

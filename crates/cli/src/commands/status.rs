@@ -234,7 +234,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
                 Ok(Ok(_))
             );
         let (answer, reports) = tokio::join!(
-            client.get_status(),
+            client.discover_status(),
             collect_reports(&client, client.get_config().list_nodes())
         );
         let is_ready = matches!(&answer, Ok((_, status)) if status.problem.is_none());

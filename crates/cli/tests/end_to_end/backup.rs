@@ -448,6 +448,80 @@ fn base_continues_from_the_children_without_waiting_for_the_parents_of_a_split()
 }
 
 #[test]
+fn backup_never_asks_a_parent_for_the_blocks_of_a_child() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
+    back_up_prefix(&fixture, 1, "");
+    let parent = fixture.cluster.config.list_state_nodes()[0];
+    // The parent misses its retirement, and a request to it would outlast the test.
+    fixture.supervisor.pause_node(parent).unwrap();
+    start_split(&mut fixture);
+    wait_until("the children have taken over", || {
+        let result = tokio::runtime::Runtime::new()
+            .unwrap()
+            .block_on(async { fixture.open_client().get_status().await });
+        result.is_ok_and(|(_, status)| status.is_active && status.partitions.len() == 2)
+    });
+    fixture.submit_prefix(4);
+    let _backup = Process(
+        create_backup_command(&fixture, "--timeout 1h")
+            .spawn()
+            .unwrap(),
+    );
+    wait_for_coverage(&get_location(&fixture), &["1 to 4"]);
+    assert_creates_height(
+        create_restore_command(&get_location(&fixture), "--height 4"),
+        4,
+    );
+}
+
+#[test]
+fn base_is_completed_without_a_coordinator() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
+    back_up_prefix(&fixture, 2, "");
+    fixture
+        .supervisor
+        .kill_node(NodeId::Coordinator(0))
+        .unwrap();
+    let location = get_location(&fixture);
+    // What a kill before the first part leaves.
+    for prefix in ["bases", "segments"] {
+        fs::remove_dir_all(location.join(prefix)).unwrap();
+    }
+    let _backup = Process(create_backup_command(&fixture, "").spawn().unwrap());
+    wait_for_coverage(&location, &["2 to 2"]);
+    assert_creates_height(create_restore_command(&location, "--height 2"), 2);
+}
+
+#[test]
+fn status_and_backup_learn_of_a_moved_coordinator() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let bundle = add_backup_client(&fixture);
+    let earlier_bundle = fixture.directory.path().join("earlier");
+    run_successfully(
+        Command::new("cp")
+            .arg("-aL")
+            .args([&bundle, &earlier_bundle]),
+    );
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    run_successfully(&mut fixture.create_command("cluster move coordinator-0 --host 127.0.0.2"));
+    fixture.cluster = kiroa_config::Cluster::open(&fixture.cluster.directory).unwrap();
+    fixture.start_all_nodes();
+    fixture.submit_prefix(2);
+    wait_until("the status is shown", || {
+        let output = create_command("status --dir").arg(&earlier_bundle).output();
+        output.unwrap().status.success()
+    });
+    let mut command = create_command("backup --once --dir");
+    run_successfully(
+        command
+            .arg(&earlier_bundle)
+            .arg("--to")
+            .arg(get_location(&fixture)),
+    );
+    wait_for_coverage(&get_location(&fixture), &["2 to 2"]);
+}
+
+#[test]
 fn backup_and_join_wait_for_a_partition_that_is_down() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
     fixture.submit_prefix(3);

@@ -128,6 +128,28 @@ fn base_expires_only_after_its_successor_has_passed_a_check() {
 }
 
 #[test]
+fn backup_that_cannot_write_deletes_its_expired_objects() {
+    for arguments in ["--once", "--log-interval 50ms"] {
+        let fixture = create_backup();
+        let location = get_location(&fixture);
+        back_up_prefix(&fixture, 7, "--base-interval 0s");
+        fixture.submit_prefix(8);
+        // No write can replace this directory with the next log object.
+        let obstacle = location.join("log/000000000007-000000000008");
+        fs::create_dir(&obstacle).unwrap();
+        let mut command = create_backup_command(&fixture, arguments);
+        let backup = Process(command.args(["--retention", "0s"]).spawn().unwrap());
+        wait_for_coverage(&location, &["6 to 7"]);
+        drop(backup);
+        assert_eq!(
+            list_files(&location.join("bases")),
+            [location.join("bases/000000000007")]
+        );
+        assert_creates_height(create_restore_command(&location, ""), 7);
+    }
+}
+
+#[test]
 fn single_run_replaces_a_damaged_base_and_the_list_succeeds_again() {
     let remove_file = |path: &Path| fs::remove_file(path).unwrap();
     for damage_file in [&corrupt_file as &dyn Fn(&Path), &remove_file] {
