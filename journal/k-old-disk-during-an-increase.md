@@ -34,3 +34,14 @@ a joint record that nothing can cancel.
 **What remains.** Under protocol 6, or if it was moved, a leaving replica that the old record lacks is not awaited. A cancelled decrease is then protected only while a new replica is silent too.
 A recovery that gave up replicas is exempt until `wait` has raised `min_tolerance`. Its survivor must restart without hosts that are gone, and a copy of it from that time looks the same.
 In a recovered history, a copy from the middle of a later increase has the same record as well, so it is protected only by `wait`. Copies from before that increase are protected at once.
+
+Each remaining case is an expected failure in `crates/config/tests/old_disks.rs`, which applies the quorum rule to what the editor writes. None of these fixes has been tried.
+
+| test, after `p3_old_disk_` | fix to try | risk |
+|---|---|---|
+| `has_no_quorum_between_a_recovery_and_the_completion_of_the_change` | Let the recovery publish its survivors as the target, and the lost replicas as leaving. Regrowth is then an ordinary increase, and `is_reduced_by_recovery` can go. | The operator must start that increase. While the lost replicas rejoin by themselves, the survivor and its old copy give equal answers, so no rule can separate them. |
+| `from_during_an_increase_has_no_quorum_in_a_recovered_history` | The same. Or store in `cluster.toml` the replicas that the recovery gave up, until `wait`, and exempt only those. | A new key, so only under protocol 7. Histories that were recovered without it need today's rule. |
+| `has_no_quorum_after_a_move_during_an_increase` | Write `removals` for a move too. `remove_replica` omits it as well. | A move often replaces a dead host. If the sole voter restarted before a record of that revision, it would await that host until the increase is cancelled. |
+| `has_no_quorum_after_a_cancelled_decrease_under_protocol_6` | Under protocol 6, refuse an increase while a decrease is incomplete. | A decrease could not be cancelled before the upgrade is complete. Protocol 6 cannot have `removals`. |
+
+The first two fixes reverse assertions of `survivor_of_a_recovery_needs_no_lost_replica_but_those_of_a_later_increase`, unless its target names the lost replicas.
