@@ -167,8 +167,8 @@ fn source_from_before_the_schedule_is_refused_on_another_host() {
     );
 }
 
-#[test]
-fn replay_without_a_header_file_refuses_transactions_of_rules_that_the_cluster_lacks() {
+/// Starts a cluster with `rules`, and returns it with the replay of a chain that has `SCHEDULE`.
+fn create_lineage_replay(rules: &str) -> (Fixture, Command) {
     let directory = TempDir::new().unwrap();
     let mut command = create_command(&format!("generate --rules {SCHEDULE} {WORKLOAD}"));
     run_successfully(command.current_dir(directory.path()));
@@ -176,16 +176,36 @@ fn replay_without_a_header_file_refuses_transactions_of_rules_that_the_cluster_l
     let file = fs::read(blocks).unwrap();
     let reader = kiroa_types::BlockReader::new(&file[..]).unwrap();
     let blocks = Vec::from_iter(reader.map(Result::unwrap));
-    let create_fixture = |rules: &str| {
-        let layout = format!("{LAYOUT} --rules {rules}");
-        let mut fixture = Fixture::create_with_genesis(Vector::load("dense"), &genesis, &layout);
-        fixture.start_all_nodes();
-        let command = create_replay(&fixture, &format_lineage_flag(&fixture, &blocks), &[&file]);
-        (fixture, command)
-    };
-    let (fixture, mut command) = create_fixture("1");
+    let layout = format!("{LAYOUT} --rules {rules}");
+    let mut fixture = Fixture::create_with_genesis(Vector::load("dense"), &genesis, &layout);
+    fixture.start_all_nodes();
+    let command = create_replay(&fixture, &format_lineage_flag(&fixture, &blocks), &[&file]);
+    (fixture, command)
+}
+
+#[test]
+fn replay_without_a_header_file_refuses_transactions_of_rules_that_the_cluster_lacks() {
+    let (fixture, mut command) = create_lineage_replay("1");
     assert_refused(&mut command, "has a transaction of rules 2");
     assert_eq!(fixture.get_status()["committed_height"], 0);
-    let (_fixture, mut command) = create_fixture(SCHEDULE);
+    let (_fixture, mut command) = create_lineage_replay(SCHEDULE);
     run_successfully(&mut command);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the replay has committed a wrong root")]
+fn replay_without_a_header_file_commits_no_wrong_root_if_the_change_is_at_another_height() {
+    let (trusted_fixture, mut command) = create_lineage_replay(SCHEDULE);
+    run_successfully(&mut command);
+    let expected = trusted_fixture.get_status();
+    let (fixture, mut command) = create_lineage_replay("1,2@10");
+    let is_accepted = command.output().unwrap().status.success();
+    let status = fixture.get_status();
+    // Either a refusal before any commit or the chain's root would be correct.
+    let expected_height = if is_accepted { 10 } else { 0 };
+    assert_eq!(status["committed_height"], expected_height);
+    assert!(
+        !is_accepted || status["state_root"] == expected["state_root"],
+        "known issue: the replay has committed a wrong root"
+    );
 }
