@@ -11,3 +11,5 @@ At 6.01 s, the restarted coordinator-1 wins 196609 among the children. A leader 
 shared number still fails. The rule is stricter in one respect: the start of the second election was not recorded before, and is now compared with every commit.
 
 Later changes of the simulator's draws give that seed another scenario, so it is no regression test.
+
+**Tests.** `p3_two_leaders_of_one_epoch_in_one_layout_are_rejected` and `p3_two_layouts_share_an_epoch_number_only_after_the_seal` give the checker both elections directly.
