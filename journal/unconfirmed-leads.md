@@ -21,8 +21,7 @@ Three model-run tests of `71430b70` left these. None has a script. They come fro
 
 ## The operator's tools
 
-- `find_log_end` deletes every log object in turn if a store lists them but answers each read with 404 or wrong bytes. SeaweedFS answers 500.
-- A backup with admin credentials may read a parent as a child after a leader's crash between the children's first record and `Retire`.
+- A backup with admin credentials may read a parent as a child after a leader's crash between the children's first record and `Retire`. `5b52b611` probably removed its cause.
 - `replace-host` refuses a one-host cluster with three replicas, with `replicas never share a host` (seen once).
 - A very low `--max-base-rate` sleeps for a whole piece, which can outlast the log's hold of 60 s.
 - Without a coordinator, an export waits without a limit for a replica whose load hangs, and has no `--exclude`.
