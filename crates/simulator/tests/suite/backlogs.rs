@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use kiroa_protocol::Connection;
 use kiroa_simulator::{
-    Fault, FaultKind, LatencyLimit, NodeSet, Phase, Scenario, TrafficProfile, Workload,
-    run_scenario,
+    Coverage, Fault, FaultKind, FrameAction, FrameFilter, LatencyLimit, NodeSet, Phase, Scenario,
+    TrafficProfile, Workload, run_scenario,
 };
 
-use crate::support::{build_topology, millis};
+use crate::support::{assert_run_passes, build_topology, millis};
 
 /// The cluster starts, and the window adapts, before the blocks are counted.
 const WARM_UP_TIME: Duration = millis(6000);
+/// The number of blocks that a client with a backlog keeps unacknowledged.
+const BACKLOG_WINDOW: u64 = 16;
 
 /// Every replica has the fault `kind` for `duration` after the warm-up.
 fn build_scenario(max_transactions: usize, duration: Duration, kind: FaultKind) -> Scenario {
@@ -49,48 +52,153 @@ fn build_scenario(max_transactions: usize, duration: Duration, kind: FaultKind) 
     scenario
 }
 
-/// Requires of a backlog at least 85% of the speed of one block at a time, and at most 1.2 times its
-/// `counter` for each transaction.
-fn assert_backlog_is_efficient(mut scenario: Scenario, counter: &str) {
-    let [(serial_count, serial_cost), (block_count, cost)] = [1, 16].map(|window| {
-        scenario.client.window = window;
+/// Every replica's disk completes `reads_per_second`, and its state is paged within `memory_bytes`.
+fn build_disk_scenario(
+    max_transactions: usize,
+    duration: Duration,
+    reads_per_second: u32,
+    memory_bytes: u64,
+) -> Scenario {
+    let kind = FaultKind::LimitReadRate(reads_per_second);
+    let mut scenario = build_scenario(max_transactions, duration, kind);
+    let storage = &mut scenario.options.replica.storage;
+    (storage.memory_bytes, storage.segment_count) = (memory_bytes, Some(8));
+    scenario
+}
+
+fn set_idle_account_count(scenario: &mut Scenario, count: u64) {
+    let Workload::Generated(traffic) = &mut scenario.workload else {
+        unreachable!("the blocks are generated")
+    };
+    traffic.idle_account_count = count;
+}
+
+/// The sums over the runs of several seeds.
+#[derive(Default)]
+struct Totals {
+    /// The blocks that committed after the warm-up.
+    block_count: u64,
+    coverage: Coverage,
+}
+
+impl Totals {
+    /// Returns `counter` for each committed transaction.
+    fn get_cost(&self, counter: &str) -> f64 {
+        let get_count = |name| self.coverage.get_count(name) as f64;
+        assert!(get_count(counter) > 0.0, "{counter} is 0");
+        get_count(counter) / get_count("node.committed_transactions")
+    }
+}
+
+/// Runs `scenario` with a client's `window` and `seed_count` seeds. None may break a promise.
+fn measure_runs(scenario: &Scenario, window: u64, seed_count: u64) -> Totals {
+    let (mut scenario, mut totals) = (scenario.clone(), Totals::default());
+    scenario.client.window = window;
+    for seed in 0..seed_count {
+        scenario.seed = seed;
         let report = run_scenario(&scenario);
-        assert_eq!(report.violation, None, "with a window of {window}");
-        let get_count = |name| report.coverage.get_count(name) as f64;
-        let cost = get_count(counter) / get_count("node.committed_transactions");
-        (report.block_latencies.len(), cost)
-    });
-    let description = format!(
-        "{:?}: a backlog commits {block_count} blocks with {cost:.1} {counter}, and one block at a time \
-         {serial_count} with {serial_cost:.1}",
-        scenario.phases[0].faults[0].kind
+        assert_eq!(
+            report.violation, None,
+            "with a window of {window} and seed {seed}"
+        );
+        totals.block_count += report.block_latencies.len() as u64;
+        totals.coverage.merge_counts(report.coverage);
+    }
+    totals
+}
+
+/// Requires of a backlog at most 1.2 times the `counter` of one block at a time for each transaction,
+/// and at least 85% of its speed.
+fn assert_backlog_is_efficient(scenario: &Scenario, counter: &str, seed_count: u64) {
+    let [serial, backlog] = [1, BACKLOG_WINDOW].map(|it| measure_runs(scenario, it, seed_count));
+    let kind = &scenario.phases[0].faults[0].kind;
+    let cost_ratio = backlog.get_cost(counter) / serial.get_cost(counter);
+    assert!(
+        cost_ratio <= 1.2,
+        "{counter} of a backlog exceed 1.2 times those of one block at a time: {cost_ratio:.2} under {kind:?}"
     );
     assert!(
-        100 * block_count >= 85 * serial_count && cost <= 1.2 * serial_cost,
-        "{description}"
+        100 * backlog.block_count >= 85 * serial.block_count,
+        "a backlog commits {} blocks under {kind:?}, and one block at a time {}",
+        backlog.block_count,
+        serial.block_count
     );
 }
 
 #[test]
 fn backlog_on_slow_disks_is_as_efficient_as_one_block_at_a_time() {
+    // A block's reads outlast the leader's timeouts. Retries then slow one block at a time too, so a
+    // comparison would not show them.
+    let mut scenario = build_disk_scenario(20, millis(80_000), 10, 2_500_000);
+    set_idle_account_count(&mut scenario, 80_000);
+    scenario.client.interval = millis(100);
+    let Totals {
+        block_count,
+        coverage,
+    } = measure_runs(&scenario, BACKLOG_WINDOW, 3);
+    let retry_count = coverage.get_count("node.attempt_retries");
+    assert!(
+        retry_count < block_count,
+        "{block_count} blocks took {retry_count} retries while the disks advanced"
+    );
+
     for reads_per_second in [100, 500] {
-        let kind = FaultKind::LimitReadRate(reads_per_second);
-        let mut scenario = build_scenario(40, millis(4_000_000) / reads_per_second, kind);
-        let Workload::Generated(traffic) = &mut scenario.workload else {
-            unreachable!("the blocks are generated")
-        };
+        let duration = millis(4_000_000) / reads_per_second;
         // The cache holds the buckets of the client's window, as a node's window in bytes ensures.
-        traffic.idle_account_count = 200_000;
-        let storage = &mut scenario.options.replica.storage;
-        (storage.memory_bytes, storage.segment_count) = (6_000_000, Some(8));
-        assert_backlog_is_efficient(scenario, "node.bucket_reads");
+        let mut scenario = build_disk_scenario(40, duration, reads_per_second, 6_000_000);
+        set_idle_account_count(&mut scenario, 200_000);
+        assert_backlog_is_efficient(&scenario, "node.bucket_reads", 1);
     }
 }
 
 #[test]
 fn backlog_on_slow_links_of_the_replicas_is_as_efficient_as_one_block_at_a_time() {
+    /// With fast links, a transaction of this workload takes about 600 bytes.
+    const MAX_BYTES_PER_TRANSACTION: f64 = 1.4 * 600.0;
+    // A block's transfers outlast the leader's timeouts. Backups and retries then slow one block at a
+    // time too, so a comparison would not show them.
+    let filter = FrameFilter::Connection(Connection::Bulk);
+    let kind = FaultKind::affect_links(NodeSet::All, filter, FrameAction::LimitRate(50_000));
+    let mut scenario = build_scenario(150, millis(80_000), kind);
+    set_idle_account_count(&mut scenario, 50);
+    scenario.client.interval = millis(100);
+    let byte_count = measure_runs(&scenario, BACKLOG_WINDOW, 8).get_cost("run.block_message_bytes");
+    assert!(
+        byte_count <= MAX_BYTES_PER_TRANSACTION,
+        "a transaction took {byte_count:.0} bytes while the links advanced"
+    );
+
     for bits_per_second in [1_000_000, 2_000_000] {
         let scenario = build_scenario(300, millis(12_000), FaultKind::LimitRate(bits_per_second));
-        assert_backlog_is_efficient(scenario, "run.block_message_bytes");
+        assert_backlog_is_efficient(&scenario, "run.block_message_bytes", 1);
+    }
+}
+
+/// A known issue; see docs/known-issues.md. The buckets of later blocks are evicted before their use.
+#[test]
+#[should_panic(expected = "node.bucket_reads of a backlog exceed 1.2 times")]
+fn backlog_that_exceeds_the_cache_takes_the_reads_of_one_block_at_a_time() {
+    let mut scenario = build_disk_scenario(40, millis(20_000), 100, 400_000);
+    scenario.client.interval = millis(20);
+    assert_backlog_is_efficient(&scenario, "node.bucket_reads", 3);
+}
+
+/// A known issue; see docs/known-issues.md. The reads of queries have no lower priority than those of
+/// blocks, and here they alone exceed the disks' rate.
+#[test]
+#[should_panic(expected = "with queries: progress: no block is acknowledged")]
+fn blocks_commit_while_queries_saturate_slow_disks() {
+    let mut scenario = build_disk_scenario(4, Duration::ZERO, 5, 300_000);
+    (scenario.client.interval, scenario.client.window) = (millis(20), BACKLOG_WINDOW);
+    let phase = &mut scenario.phases[0];
+    (phase.duration, phase.latency_limit) = (Duration::ZERO, None);
+    phase.required_block_count = BACKLOG_WINDOW + 2;
+    for seed in 0..8 {
+        (scenario.seed, scenario.client.query_probability) = (seed, 0.0);
+        assert_run_passes(&scenario);
+        scenario.client.query_probability = 0.9;
+        if let Some(violation) = run_scenario(&scenario).violation {
+            panic!("seed {seed} with queries: {violation}");
+        }
     }
 }
