@@ -141,7 +141,12 @@ impl Salvage {
         let is_older = |block: &&BlockLocation| block.version.height < heights.start;
         let mut blocks: Vec<_> = self.blocks.iter().take_while(is_older).cloned().collect();
         let logged = index.select_blocks(heights, usize::MAX).into_iter();
-        blocks.extend(logged.take_while(|block| block.segment < log_start));
+        // The scrubber compares the file with this list, so it has only what the file stores.
+        let salvaged = logged.take_while(|block| block.segment < log_start);
+        blocks.extend(salvaged.map(|block| BlockLocation {
+            bucket_hashes: None,
+            ..block
+        }));
         Self { blocks }
     }
 
@@ -230,5 +235,50 @@ impl Salvage {
         file.write_at(0, &bytes)?;
         file.set_length(bytes.len() as u64)?;
         file.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::{Hash, Header, StateVersion, SubtreeRoot};
+
+    use super::*;
+    use crate::{CommittedHeader, LogEntry, log::index::IndexEntry};
+
+    #[test]
+    fn salvaged_block_with_bucket_hashes_equals_its_stored_form() {
+        let header = Header {
+            version: StateVersion::default(),
+            block_hash: Hash::ZERO,
+            state_root: Hash::ZERO,
+            receipts_root: Hash::ZERO,
+        };
+        let version = header.version.derive_child(&Hash::ZERO);
+        let subtree_root = SubtreeRoot::UNKNOWN;
+        let mut index = LogIndex::new(CommittedHeader {
+            header,
+            subtree_root,
+        });
+        let block = BlockLocation {
+            version,
+            base_version: header.version,
+            added_builds: Vec::new(),
+            format_version: 3,
+            segment: 0,
+            frame: 0,
+            range: 0..1,
+            bucket_hashes: None,
+        };
+        let hashes = LogEntry::BucketHashes(version, Default::default());
+        for entry in [
+            IndexEntry::Block(block),
+            IndexEntry::new(&hashes, 3, 0, 0, 1..2),
+        ] {
+            index.apply_entry(entry).unwrap();
+        }
+        let salvage = Salvage::default().add_blocks(&index, 4096);
+        let stored: Salvage =
+            postcard::from_bytes(&postcard::to_stdvec(&salvage).unwrap()).unwrap();
+        assert!(salvage.blocks.len() == 1 && stored == salvage);
     }
 }
