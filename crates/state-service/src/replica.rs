@@ -670,9 +670,14 @@ impl Machine for Replica {
             lag_blocks,
         );
         let (announced_epoch, announced) = self.epochs.announced_version().unwrap_or_default();
+        // `kiroa recover` reads this gauge, and must not drop a block that only a damaged log shows.
+        let last_commit = (self.slot.get_repair()).and_then(|it| it.directory()?.last_commit());
+        let announced = last_commit
+            .filter(|it| it.height > announced.height)
+            .unwrap_or(announced);
         metrics.add_gauge(
             "announced_height",
-            "The committed height in the last heartbeat of a leader.",
+            "The committed height in the last heartbeat of a leader, or in a damaged directory.",
             announced.height,
         );
         metrics.add_gauge(

@@ -164,6 +164,8 @@ fn p3_damaged_replica_keeps_its_files_beside_unverified_peers_that_lack_its_last
             panic!("expected evidence");
         };
         assert!(evidence.is_log_stalled && evidence.voting_status == VotingStatus::Empty);
+        // It must not start below this height without the operator's consent.
+        assert!(cluster.get_metric(0, "announced_height") >= 3, "{name}");
     }
 }
 
