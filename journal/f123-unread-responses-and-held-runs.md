@@ -8,6 +8,6 @@
 
 **Wrong guess.** The first fix took a run for unused once no attempt had its verdicts, and the shard still had 743 MiB: a slice had dropped those and kept the transactions. It now holds the run until its attempt ends.
 
-**Tests.** `unread_responses_of_all_clients_are_bounded_by_the_pool`, which replaces the test of the constant bound, and `runs_that_attempts_hold_count_against_the_limit`.
+**Tests.** `unread_responses_of_all_clients_are_bounded_by_the_pool_or_one_for_each`, which replaces the test of the constant bound, and `runs_that_attempts_hold_count_against_the_limit`.
 
 **Cost.** Concurrent calls for large blocks get `busy` sooner.

@@ -272,12 +272,13 @@ impl Chain {
     }
 
     /// Returns how many consecutive descendants of `base` may be staged now. Without room in the pool
-    /// that is one child of the watermark, or a `start`, which commits only after all of it is staged.
-    pub(crate) fn count_free_depth(&self, base: StateVersion, is_start: bool) -> usize {
+    /// that is one child of the watermark, unless `is_exempt`: an epoch's `start` and a proposal commit
+    /// only after they are staged, so no commit makes room for them.
+    pub(crate) fn count_free_depth(&self, base: StateVersion, is_exempt: bool) -> usize {
         if !self.contains_version(base) || self.is_unconfirmed(base) {
             return 0;
         }
-        if self.pool.count_available_bytes() == 0 && !is_start {
+        if self.pool.count_available_bytes() == 0 && !is_exempt {
             return usize::from(base == self.get_watermark());
         }
         MAX_STAGED_DEPTH.saturating_sub((base.height - self.get_watermark().height) as usize)

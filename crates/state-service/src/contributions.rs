@@ -98,6 +98,8 @@ pub(crate) struct Contributions {
     has_receipts: bool,
     /// In height order.
     by_tag: BTreeMap<Tag, AttemptContributions>,
+    /// The live attempts that are not final. No commit makes room for them.
+    proposals: Vec<Tag>,
     pool: MemoryPool,
     reservation: Reservation,
 }
@@ -126,6 +128,7 @@ impl Contributions {
             partitioning,
             has_receipts: partition == RECEIPT_PARTITION,
             by_tag: BTreeMap::new(),
+            proposals: Vec::new(),
             pool: pool.clone(),
             reservation: pool.reserve_bytes(Consumer::Contributions, 0),
         }
@@ -155,6 +158,12 @@ impl Contributions {
         self.update_reservation();
     }
 
+    /// Exempts the proposals among `attempts` from the pool. The leader's window bounds them.
+    pub(crate) fn set_proposals(&mut self, attempts: &[LiveAttempt]) {
+        let proposals = attempts.iter().filter(|it| !it.is_final);
+        self.proposals = proposals.map(LiveAttempt::get_tag).collect();
+    }
+
     /// Drops the contributions of `tag`, so that they can be collected again.
     pub(crate) fn reset_attempt(&mut self, tag: &Tag) {
         if let Some(attempt) = self.by_tag.get_mut(tag) {
@@ -180,7 +189,7 @@ impl Contributions {
             .is_none_or(|lowest| tag.session.height <= lowest.session.height);
         let attempt = self.by_tag.entry(tag).or_default();
         let memory_bytes = MEMORY_PER_OUTPUT_BYTE * byte_count as u64;
-        let has_room = match is_lowest {
+        let has_room = match is_lowest || self.proposals.contains(&tag) {
             true => attempt.byte_count + byte_count <= MAX_ATTEMPT_BYTES,
             false => memory_bytes <= self.pool.count_available_bytes(),
         };

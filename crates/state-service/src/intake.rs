@@ -242,6 +242,7 @@ impl Intake {
             return Ok(());
         };
         (self.contributions).retain_attempts(|tag| self.attempts.is_live(tag));
+        (self.contributions).set_proposals(&self.attempts.get_live_attempts().attempts);
         self.reads.retain_attempts(|tag| self.attempts.is_live(tag));
         if let Some(state) = slot.get_loaded_mut() {
             state.discard_abandoned(&self.attempts);

@@ -80,11 +80,15 @@ impl MemoryPool {
         self.reserved_bytes.iter().map(|it| it.load(Relaxed)).sum()
     }
 
-    /// Returns the bytes that are free once the outputs have yielded.
+    /// Returns the bytes that are free once the outputs have yielded. The feed counts with at most half
+    /// of the capacity, so that a reader which never frees its bytes cannot stop the blocks.
     pub(crate) fn count_available_bytes(&self) -> u64 {
-        let output_bytes = self.get_reserved_bytes(Consumer::Outputs);
+        let feed_bytes = self.get_reserved_bytes(Consumer::Responses)
+            + self.get_reserved_bytes(Consumer::FeedCache);
+        let uncounted_bytes = self.get_reserved_bytes(Consumer::Outputs)
+            + feed_bytes.saturating_sub(self.capacity_bytes / 2);
         (self.capacity_bytes)
-            .saturating_sub(self.count_reserved_bytes().saturating_sub(output_bytes))
+            .saturating_sub(self.count_reserved_bytes().saturating_sub(uncounted_bytes))
     }
 
     /// Reserves `byte_count` bytes, even above the capacity.
@@ -143,6 +147,13 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unread_response_above_the_capacity_leaves_half_of_it_to_the_blocks() {
+        let pool = MemoryPool::new(100);
+        let _response = pool.reserve_bytes(Consumer::Responses, 120);
+        assert_eq!(pool.count_available_bytes(), 50);
+    }
 
     #[test]
     fn consumers_share_the_capacity_and_only_outputs_yield() {

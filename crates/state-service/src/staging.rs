@@ -232,11 +232,12 @@ impl Staging {
         chain: &Chain,
         collected: &mut CollectedOutputs,
         max_height: u64,
+        is_proposal: impl Fn(StateVersion) -> bool,
     ) -> Option<StagingJob> {
         let (base, max_count) = (collected
             .iter_versions(0..=max_height.min(chain.get_staged_height().saturating_add(1))))
         .filter(|(version, _)| !self.claimed.contains(version))
-        .map(|(_, base)| (base, chain.count_free_depth(base, false)))
+        .map(|(version, base)| (base, chain.count_free_depth(base, is_proposal(version))))
         .find(|&(_, max_count)| max_count > 0)?;
         self.claim_run(chain, base, max_count, |previous, is_unclaimed| {
             let height = previous
@@ -352,10 +353,12 @@ mod tests {
         interrupt: fn(&mut CollectedOutputs),
     ) -> Vec<Change> {
         let mut staging = Staging::default();
-        let job = staging.poll_output_job(chain, collected, u64::MAX).unwrap();
+        let job = staging
+            .poll_output_job(chain, collected, u64::MAX, |_| false)
+            .unwrap();
         assert!(
             staging
-                .poll_output_job(chain, collected, u64::MAX)
+                .poll_output_job(chain, collected, u64::MAX, |_| false)
                 .is_none()
         );
         let results = job.run(chain.store()).unwrap().into_iter();
@@ -410,7 +413,7 @@ mod tests {
         let (mut chain, mut staging) = (create_chain(), Staging::default());
         let mut collected = collect_outputs([create_complete_output(1)]);
         let job = staging
-            .poll_output_job(&chain, &mut collected, u64::MAX)
+            .poll_output_job(&chain, &mut collected, u64::MAX, |_| false)
             .unwrap();
         staging.void_jobs();
         let mut result = job.run(chain.store()).unwrap().remove(0);

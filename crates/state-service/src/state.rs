@@ -511,7 +511,7 @@ impl LoadedState {
         let is_store_ready = self.store_retry.poll_ready(deadlines);
         let may_use_store = is_store_ready && !is_replay_pending;
         if may_use_store && !is_store_full {
-            self.start_staging(epochs);
+            self.start_staging(epochs, attempts);
         }
         while is_store_ready && let Some(job) = self.hashing.poll_job(&self.chain) {
             let class = select_job_class(epochs, job.get_last_version());
@@ -528,7 +528,7 @@ impl LoadedState {
         }
         // A full store takes further changes only once no merge can free any of it.
         if may_use_store && is_store_full && !self.maintenance.is_merging() {
-            self.start_staging(epochs);
+            self.start_staging(epochs, attempts);
         }
         self.maintenance
             .start_scrubbing(deadlines, &self.storage, &self.chain);
@@ -621,7 +621,8 @@ impl LoadedState {
         self.chain.headers().check_history(version).map(|()| None)
     }
 
-    fn start_staging(&mut self, epochs: &Epochs) {
+    fn start_staging(&mut self, epochs: &Epochs, attempts: &Attempts) {
+        let is_proposal = |version| attempts.find_finality(version) == Some(false);
         let run_staging = |state: &mut Self, class, job: StagingJob| {
             state.run_job(class, |store, _| StateEvent::Staged(job.run(store)))
         };
@@ -635,9 +636,12 @@ impl LoadedState {
             .opening
             .get_opened_height(self.chain.get_watermark().height);
         while self.log.get_aligned_epoch() == epochs.promise()
-            && let Some(job) =
-                self.staging
-                    .poll_output_job(&self.chain, &mut self.collected, max_height)
+            && let Some(job) = self.staging.poll_output_job(
+                &self.chain,
+                &mut self.collected,
+                max_height,
+                is_proposal,
+            )
         {
             let class = if job.is_redundant() {
                 JobClass::Background

@@ -102,9 +102,9 @@ impl QueryLimits {
         })
     }
 
-    /// Adds the memory of a response of `byte_count` to its `permit`, or fails at once. The responses of
-    /// all clients get half of `pool`, or else one of any size. A client with an unread response leaves
-    /// half of that to the others.
+    /// Adds the memory of a response of `byte_count` to its `permit`, or fails at once. Each client gets
+    /// one response of any size, so none can lock out another. It gets further ones while the responses
+    /// of all clients fit a quarter of `pool`.
     pub(super) fn admit_response(
         &self,
         permit: ResponsePermit,
@@ -114,8 +114,8 @@ impl QueryLimits {
         let memory_bytes = MEMORY_PER_RESPONSE_BYTE * byte_count as u64;
         let has_unread_response = self.unread_responses.available_permits() < MAX_PENDING_KEYS;
         let count_permit = take_permits(&self.unread_responses, 1, MAX_PENDING_KEYS, "responses")?;
-        let max_bytes = pool.capacity_bytes() / if has_unread_response { 4 } else { 2 };
-        let is_first = byte_count == 0 || pool.get_reserved_bytes(Consumer::Responses) == 0;
+        let max_bytes = pool.capacity_bytes() / 4;
+        let is_first = byte_count == 0 || !has_unread_response;
         let reservation = match is_first {
             true => pool.reserve_bytes(Consumer::Responses, memory_bytes),
             false => (pool.try_reserve_bytes(Consumer::Responses, memory_bytes, max_bytes))
@@ -289,8 +289,8 @@ mod tests {
     }
 
     #[test]
-    fn unread_responses_of_all_clients_are_bounded_by_the_pool() {
-        for (byte_count, expected_counts) in [(0, [64; 3]), (50, [2, 1, 1]), (5000, [1, 0, 0])] {
+    fn unread_responses_of_all_clients_are_bounded_by_the_pool_or_one_for_each() {
+        for (byte_count, expected_counts) in [(0, [64; 3]), (50, [2, 1, 1]), (5000, [1, 1, 1])] {
             let (pool, mut permits) = (MemoryPool::new(1000), Vec::new());
             let counts = [(); 3].map(|()| {
                 let (limits, initial_count) = (QueryLimits::new(TIMEOUT), permits.len());

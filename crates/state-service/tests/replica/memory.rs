@@ -62,3 +62,15 @@ fn store_that_outgrows_its_limit_in_a_replay_is_paged_out_before_the_next() {
     assert_eq!(cluster.get_metric(0, "catch_up_replays"), 1);
     assert!(cluster.get_metric(0, "bucket_reads") > 0);
 }
+
+#[test]
+fn chain_of_proposals_is_staged_without_room_in_the_pool() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.pool_bytes = 1;
+    cluster.start_nodes();
+    let mut tip = cluster.leader.get_committed();
+    for _ in 0..4 {
+        tip = cluster.execute_block(tip, 0, false).version;
+    }
+    assert_eq!(cluster.probe_versions(0).last(), Some(&(tip, false)));
+}
