@@ -12,7 +12,8 @@ use http_body_util::BodyExt;
 use object_store::{
     ClientConfigKey, ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpResponseBody, HttpService,
     },
 };
 use reqwest::{Certificate, ClientBuilder, NoProxy, Proxy};
@@ -134,16 +135,18 @@ impl HttpService for ProgressClient {
         }
         let response = request.headers(parts.headers).send();
         let response = wait_for_response(response, progress, self.idle_timeout).await?;
-        let (mut response, mut content) = (response.map_err(convert_error)?, Vec::new());
-        while let Some(chunk) = (timeout(self.idle_timeout, response.chunk()).await)
-            .map_err(report_timeout)?
-            .map_err(convert_error)?
-        {
-            content.extend_from_slice(&chunk);
-        }
-        let mut result = HttpResponse::new(content.into());
-        *result.status_mut() = response.status();
-        *result.headers_mut() = std::mem::take(response.headers_mut());
+        let mut response = response.map_err(convert_error)?;
+        let (status, headers) = (response.status(), std::mem::take(response.headers_mut()));
+        let idle_timeout = self.idle_timeout;
+        // The body is a stream, so that a download keeps what precedes an interruption.
+        let chunks = stream::try_unfold(response, move |mut response| async move {
+            let chunk = timeout(idle_timeout, response.chunk()).await;
+            let chunk = chunk.map_err(report_timeout)?.map_err(convert_error)?;
+            Ok::<_, HttpError>(chunk.map(|chunk| (chunk, response)))
+        });
+        let body = reqwest::Body::wrap_stream(chunks).map_err(convert_error);
+        let mut result = HttpResponse::new(HttpResponseBody::new(body));
+        (*result.status_mut(), *result.headers_mut()) = (status, headers);
         Ok(result)
     }
 }

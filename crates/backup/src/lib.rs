@@ -25,6 +25,7 @@ mod bucket;
 mod catalog;
 mod cluster;
 mod cursor;
+mod download;
 mod error;
 mod http;
 mod lock;

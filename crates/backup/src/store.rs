@@ -19,6 +19,7 @@ use tokio::{runtime::Handle, task::JoinHandle};
 use crate::{
     BackupError,
     bucket::connect_bucket,
+    download::download_object,
     error::{MISSING_REASON, Result},
     lock::{FileLock, Lease, LocationLock},
     object::{Chunk, Object, encode_object, find_index_end, report_damage},
@@ -339,7 +340,7 @@ impl Store {
         let mut previous_downloads = std::mem::take(&mut *downloads);
         for name in &names {
             let (objects, path) = (self.objects.clone(), name.as_str().into());
-            let download = async move { objects.get(&path).await?.bytes().await };
+            let download = async move { download_object(&*objects, &path).await };
             let task = previous_downloads.remove(name);
             downloads.insert(
                 name.clone(),

@@ -449,25 +449,51 @@ fn base_continues_from_the_children_without_waiting_for_the_parents_of_a_split()
 
 #[test]
 fn backup_never_asks_a_parent_for_the_blocks_of_a_child() {
-    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 1 --replicas 3");
+    let mut fixture = Fixture::create("dense", "--shards 1 --partitions 2 --replicas 3");
+    for node in fixture.list_nodes() {
+        let result = (fixture.supervisor).start_node_with(node, &["--enable-fault-control"]);
+        result.unwrap();
+    }
+    fixture.wait_until_healthy();
     back_up_prefix(&fixture, 1, "");
-    let parent = fixture.cluster.config.list_state_nodes()[0];
-    // The parent misses its retirement, and a request to it would outlast the test.
-    fixture.supervisor.pause_node(parent).unwrap();
-    start_split(&mut fixture);
-    wait_until("the children have taken over", || {
-        let result = tokio::runtime::Runtime::new()
-            .unwrap()
-            .block_on(async { fixture.open_client().get_status().await });
-        result.is_ok_and(|(_, status)| status.is_active && status.partitions.len() == 2)
+    (2..=4).for_each(|height| fixture.submit_prefix(height));
+    let (nodes, parent) = (fixture.list_nodes(), "state-1-0".parse().unwrap());
+    wait_until("the parent has the blocks", || {
+        fixture.read_metric(parent, "durable_height") == Some(4)
     });
-    fixture.submit_prefix(4);
-    let _backup = Process(
-        create_backup_command(&fixture, "--timeout 1h")
-            .spawn()
-            .unwrap(),
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    run_successfully(&mut fixture.create_command("cluster split"));
+    fixture.cluster = kiroa_config::Cluster::open(&fixture.cluster.directory).unwrap();
+    wait_until("the parent has applied the revision", || {
+        fixture.read_metric(parent, "config_revision") == Some(fixture.cluster.config.revision)
+    });
+    fixture.submit_prefix(5);
+    wait_until("the parent follows the leader", || {
+        fixture.read_metric(parent, "durable_height") == Some(5)
+    });
+    let (children, nodes) = (
+        fixture
+            .list_nodes()
+            .into_iter()
+            .filter(move |it| !nodes.contains(it)),
+        fixture.list_nodes(),
     );
-    wait_for_coverage(&get_location(&fixture), &["1 to 4"]);
+    // The parent misses its retirement, but still answers clients.
+    wait_until("the parent is cut off", || {
+        let call = async {
+            fixture
+                .open_client()
+                .block_peers(parent, &nodes, &nodes)
+                .await
+        };
+        runtime.block_on(call).is_ok()
+    });
+    fixture.supervisor.start_nodes(children).unwrap();
+    wait_until("the children have taken over", || {
+        let result = runtime.block_on(async { fixture.open_client().get_status().await });
+        result.is_ok_and(|(_, status)| status.is_active && status.partitions.len() == 4)
+    });
+    back_up_prefix(&fixture, 5, "--base-interval 0s");
     assert_creates_height(
         create_restore_command(&get_location(&fixture), "--height 4"),
         4,
