@@ -147,7 +147,10 @@ pub(crate) async fn watch_cluster(
         let mut timer = create_timer(refresh);
         loop {
             timer.tick().await;
-            let status = client.get_status().await.map_err(|error| error.to_string());
+            let status = client
+                .discover_status()
+                .await
+                .map_err(|error| error.to_string());
             overview.send_modify(|overview| overview.status = Some(status));
         }
     };
