@@ -19,6 +19,6 @@ This entry has the design for the block file; F137, F138 and F139 refer to it.
 - **Tests.** `flipped_bit_or_truncation_of_either_file_gives_the_same_chain_or_a_refusal`, `flipped_bit_in_a_length_or_transaction_is_refused_without_checksums`,
   `rebuild_refuses_a_damaged_signature_and_keeps_the_file`, `history_and_proof_name_a_block_file_with_a_flipped_bit`.
 - **Changed tests.** `Devnet::append_block` appended a block with forged transactions, which is now damage. It commits the block with `kiroa submit`; the assertions are
-  unchanged. The two unit tests of the log were rewritten for the new interface. Removal of an incomplete block is tried at each of its first 64 lengths and then at every 16th, since the block is now 900 bytes instead of 76.
+  unchanged. The two unit tests of the log were rewritten for the new interface.
 - **Cost.** A second sync and 128 bytes for each block. With the calls of F144, the median of 150 sequential payments went from 55.5–56.2 to 57.7–58.1 ms (three alternating
   runs on a shared machine, an optimized debug build against the released one). The first start hashes the whole file. A rebuild reads it twice. A page verifies up to 1,000 signatures.

@@ -6,4 +6,4 @@
 - **Fix.** It also waits for the last complete block of the block file.
 - **Rejected.** Exempting the last block, which may never have committed: in a rebuild it has.
 - **Test.** `gateway_answers_nothing_until_a_rebuild_has_every_block`.
-- **Cost.** A gateway that starts while a logged block cannot commit answers 503 until it does. A start reads the file's block prefixes once more.
+- **Cost.** A gateway that starts while a logged block cannot commit answers 503 until it does, [unless the cluster is halted](n-gateway-start-regressions.md). A start reads the file's block prefixes once more.

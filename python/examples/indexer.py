@@ -90,6 +90,21 @@ def check_last_result(database: sqlite3.Connection, client: kiroa.Client) -> Non
             raise create_chain_error(height)
 
 
+def check_earlier_balances(database: sqlite3.Connection, client: kiroa.Client) -> None:
+    """Fails if a version of this program without the table `results` indexed rules 2."""
+    query = """
+        SELECT height FROM blocks LEFT JOIN results USING (height)
+        WHERE height = (SELECT max(height) FROM blocks) AND header_hash IS NULL
+    """
+    for (height,) in database.execute(query).fetchall():
+        rules = client.get_result(height).header.rules
+        if rules is not None and rules.version >= 2:
+            raise ValueError(
+                f"an earlier version indexed height {height} under rules 2, and may have stored "
+                "wrong balances; index into a new database"
+            )
+
+
 def check_indexed_block(database: sqlite3.Connection, block: kiroa.Block) -> None:
     """Fails if another block was indexed at the height of `block`."""
     query = "SELECT 1 FROM versions WHERE height = ? AND block_hash != ?"
@@ -131,6 +146,7 @@ def open_client(database: sqlite3.Connection, directory: str) -> kiroa.Client:
 
 def index_file(database: sqlite3.Connection, client: kiroa.Client, path: str) -> None:
     check_last_result(database, client)
+    check_earlier_balances(database, client)
     (indexed_height,) = database.execute("SELECT max(height) FROM blocks").fetchone()
     feed = None
     for block in kiroa.read_block_file(path):

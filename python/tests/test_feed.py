@@ -321,6 +321,20 @@ def test_indexer_refuses_other_results_of_the_same_blocks(start_cluster, dense, 
     assert index_file(cluster, tmp_path / "blocks.bin", database_path).returncode == 0
 
 
+def test_indexer_resumes_after_an_earlier_version_only_under_rules_1(start_cluster, tmp_path):
+    cluster = start_cluster(f"--rules 1,2@2 {FEED}")
+    block_path, database_path = tmp_path / "blocks.bin", tmp_path / "index.sqlite"
+    blocks = [kiroa.Block.from_transactions(it, bytes(32), []) for it in (1, 2)]
+    list(cluster.open_client().submit_blocks(blocks))
+    for block_count in (1, 2):
+        block_path.unlink(missing_ok=True)
+        kiroa.write_block_file(block_path, blocks[:block_count])
+        assert index_file(cluster, block_path, database_path).returncode == 0
+        with closing(sqlite3.connect(database_path)) as database:
+            database.execute("DROP TABLE results")
+    assert "may have stored wrong balances" in index_file(cluster, block_path, database_path).stderr
+
+
 def test_feed_and_proofs_continue_through_two_splits(start_cluster, dense):
     cluster = start_cluster(FEED)
     client = cluster.open_client()

@@ -124,6 +124,7 @@ impl Cluster {
                 mode,
             )?;
         }
+        self.copy_mempool_port(bundle)?;
         update_file(
             &bundle.join(CONFIG_FILE),
             self.config.to_toml(),

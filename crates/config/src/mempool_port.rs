@@ -1,8 +1,14 @@
 //! The default port of the mempool, which must stay the same while nodes are added and removed.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
-use crate::Cluster;
+use crate::{
+    Cluster, ConfigError,
+    files::{PUBLIC_MODE, update_file},
+};
 
 const MEMPOOL_PORT_FILE: &str = "mempool.port";
 
@@ -22,6 +28,17 @@ impl Cluster {
     pub fn find_mempool_port(&self) -> Option<u16> {
         let highest = self.config.nodes.values().map(|it| it.port).max();
         (self.read_mempool_port()).or_else(|| highest?.checked_add(1))
+    }
+
+    /// Copies the reserved port to `bundle`, whose nodes alone may give another one.
+    pub(crate) fn copy_mempool_port(&self, bundle: &Path) -> Result<(), ConfigError> {
+        self.read_mempool_port().map_or(Ok(()), |port| {
+            update_file(
+                &bundle.join(MEMPOOL_PORT_FILE),
+                format!("{port}\n"),
+                PUBLIC_MODE,
+            )
+        })
     }
 
     /// Stores `port` in the directory, for gateways and so that no new node gets it.

@@ -53,7 +53,8 @@ pub(crate) struct Follower {
     block_path: PathBuf,
     /// Unbuffered, because the sequencer may replace the bytes after the committed blocks.
     reader: Option<BlockReader<File>>,
-    /// An earlier gateway may have reported this height, so nothing is published below it.
+    /// An earlier gateway may have reported this height, so nothing is published below it, except
+    /// by [`publish_halted_chain`].
     start_height: u64,
     /// The cluster's height at the start, up to which the first schedule of `chain` is final.
     committed_height: u64,
@@ -119,6 +120,30 @@ fn find_last_height(block_path: &Path) -> Option<u64> {
     }
 }
 
+/// Publishes the `written` chain if the cluster halts one block below `start_height`. That block
+/// was logged, and cannot commit until the halt ends.
+async fn publish_halted_chain(
+    client: Client,
+    start_height: u64,
+    written: watch::Receiver<IndexedChain>,
+    indexed: watch::Sender<Option<IndexedChain>>,
+) -> Infallible {
+    while indexed.borrow().is_none() {
+        let chain = written.borrow().clone();
+        if chain.version.height + 1 == start_height
+            && let Ok((_, status)) = client.get_status().await
+            && matches!(status.problem, Some(ApiError::Halted { .. }))
+            && status.committed.version == chain.version
+        {
+            indexed.send_modify(|it| {
+                it.get_or_insert(chain);
+            });
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    std::future::pending().await
+}
+
 impl Follower {
     /// Resumes from `index`, after checking that it is whole and has the cluster's results.
     pub(crate) async fn start(
@@ -126,7 +151,8 @@ impl Follower {
         index: Arc<Index>,
         options: &GatewayOptions,
     ) -> Result<Self, GatewayError> {
-        let (base, end_heights) = (client.cluster().config.base, index.list_end_heights()?);
+        let base = client.cluster().config.base;
+        let end_heights = index.list_end_heights(base.version.height)?;
         // The schedule is final only up to a committed height.
         let highest = end_heights.last().map(|&it| it.max(base.version.height));
         wait_for_header(&client, highest).await?;
@@ -185,13 +211,19 @@ impl Follower {
     /// Indexes blocks until a failure, and publishes its progress in `heights`.
     pub(crate) async fn run(self, heights: Heights) -> Result<Infallible, GatewayError> {
         let (queue, mut blocks) = mpsc::channel::<BlockEntries>(MAX_UNWRITTEN_BLOCKS);
-        let (written_sender, written_height) = watch::channel(0);
+        let (written_sender, written) = watch::channel(self.chain.clone());
         let (index, mut chain) = (self.index.clone(), self.chain.clone());
         let (indexed, start_height) = (heights.indexed, self.start_height);
         heights.received.send_replace(chain.version.height);
+        let halt = publish_halted_chain(
+            self.client.clone(),
+            start_height,
+            written.clone(),
+            indexed.clone(),
+        );
         let writer = spawn_blocking(move || -> Result<(), IndexError> {
             loop {
-                written_sender.send_replace(chain.version.height);
+                written_sender.send_replace(chain.clone());
                 if chain.version.height >= start_height {
                     indexed.send_replace(Some(chain));
                 }
@@ -205,14 +237,15 @@ impl Follower {
         tokio::select! {
             biased;
             Err(error) = async { writer.await.expect("a write does not panic") } => Err(error.into()),
-            result = self.receive_blocks(queue, written_height, heights.received) => result,
+            result = self.receive_blocks(queue, written, heights.received) => result,
+            never = halt => match never {},
         }
     }
 
     async fn receive_blocks(
         mut self,
         queue: mpsc::Sender<BlockEntries>,
-        mut written_height: watch::Receiver<u64>,
+        mut written: watch::Receiver<IndexedChain>,
         received_height: watch::Sender<u64>,
     ) -> Result<Infallible, GatewayError> {
         // After a failure of the writer, `run` returns its error.
@@ -255,8 +288,8 @@ impl Follower {
             let height = header.version.height;
             tracing::debug!(height, "executing a block that the change feed lacks");
             let (block, offset) = self.load_block(&header)?;
-            if written_height
-                .wait_for(|&it| it == height - 1)
+            if written
+                .wait_for(|it| it.version.height == height - 1)
                 .await
                 .is_err()
             {

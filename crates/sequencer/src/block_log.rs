@@ -146,6 +146,8 @@ pub(crate) struct BlockLog {
     checksums: ChecksumFile,
     /// 0 until [`Self::recover`] has succeeded.
     end_offset: u64,
+    /// The highest height that had a header hash before [`Self::recover`]; 0 if there was none.
+    last_result_height: u64,
     /// The block file and the checksum file with their paths; none on a memory disk.
     named_files: Vec<(PathBuf, Arc<File>)>,
 }
@@ -206,6 +208,7 @@ impl BlockLog {
             blocks,
             checksums: ChecksumFile::open(checksum_file)?,
             end_offset: 0,
+            last_result_height: 0,
             named_files: Vec::new(),
         })
     }
@@ -256,11 +259,15 @@ impl BlockLog {
     /// Checks the `result` of a logged block, and stores it. The next append syncs it.
     pub(crate) fn record_result(&self, result: &BlockResult) -> Result<(), BlockLogError> {
         self.check_result(result)?;
+        let height = result.header.version.height;
+        // A later header hash may still show that the cluster is of another genesis.
+        if height < self.last_result_height {
+            return Ok(());
+        }
         let entry = ResultEntry {
             rules_version: result.rules.version,
             header_hash: Some(result.compute_header_hash()),
         };
-        let height = result.header.version.height;
         Ok(self.checksums.write_result(height, entry)?)
     }
 
@@ -317,6 +324,8 @@ impl BlockLog {
         self.blocks.write_at(self.end_offset, block.as_bytes())?;
         self.blocks.sync_data()?;
         self.end_offset += block.as_bytes().len() as u64;
+        // An entry must not name a block that only a replaced file has.
+        self.check_paths()?;
         let entry = BlockEntry::new(block, self.end_offset);
         self.checksums.write_block(block.context().height, entry)?;
         self.checksums.sync_data()?;

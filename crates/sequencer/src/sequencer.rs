@@ -1,6 +1,7 @@
 //! Ordering blocks in one process.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     fs::File,
     io::ErrorKind,
@@ -142,13 +143,21 @@ impl Sequencer {
             }
             None => Some(base.version),
         };
-        let state = ClusterState {
+        let mut state = ClusterState {
             committed: header,
             base,
             rules: retry_call(|| client.get_runtime()).await?.rules,
             ancestor,
+            block_hashes: BTreeMap::new(),
         };
-        log.recover(&state).map_err(locate_error)?;
+        if let Err(error) = log.recover(&state) {
+            let heights = state.list_disputed_heights(&error);
+            for height in heights.ok_or_else(|| locate_error(error))? {
+                let result = retry_call(|| client.get_result(height)).await?;
+                state.block_hashes.insert(height, result.header.block_hash);
+            }
+            log.recover(&state).map_err(locate_error)?;
+        }
         // A recorded result spares the next start the proof of the lineage.
         if ancestor.is_some() {
             let result = retry_call(|| client.get_result(start_height)).await?;

@@ -4,19 +4,19 @@ use std::{
     convert::Infallible,
     env,
     fs::{self, File},
-    io::{self, Write},
+    io::{self, BufReader, Write},
     os::unix::process::ExitStatusExt,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use kiroa_config::{Cluster, DEFAULT_BASE_PORT};
 use kiroa_gateway::GatewayClient;
 use kiroa_ledger::GenesisRecords;
 use kiroa_sequencer::{RulesChange, find_rules_change};
-use kiroa_types::{Hash, Rules, Runtime};
+use kiroa_types::{BlockReader, Hash, Header, Rules, Runtime, StateVersion};
 use rustix::process::{Pid, Signal};
 use tokio::{
     process::{Child, Command},
@@ -93,31 +93,61 @@ impl Arguments {
         GenesisRecords::read(file, path, &self.directory).with_context(context)
     }
 
-    /// Refuses a genesis at `path` that is not that of `cluster`.
+    /// Returns whether `genesis` and the block file give the lineage of `base`; `None` if the file
+    /// lacks one of the blocks.
+    fn compare_lineage(&self, genesis: &GenesisRecords, base: StateVersion) -> Option<bool> {
+        let root = kiroa_reference::compute_genesis_root(genesis);
+        let mut version = Header::from_genesis_root(root).version;
+        let file = File::open(self.directory.join(BLOCK_LOG_NAME)).ok()?;
+        let mut blocks = BlockReader::new(BufReader::new(file)).ok()?;
+        for height in 1..=base.height {
+            let block = blocks
+                .next()?
+                .ok()
+                .filter(|it| it.context().height == height)?;
+            version = version.derive_child(&block.compute_hash());
+        }
+        Some(version == base)
+    }
+
+    /// Refuses a genesis at `path` that is not that of `cluster`. A restored cluster has no genesis
+    /// digest, so it stores a copy, which only a genesis that gives its lineage can replace.
     fn check_genesis(&self, cluster: &Cluster, path: &Path) -> Result<()> {
         let own_path = cluster.get_genesis_path();
-        let digest = match cluster.config.genesis_digest {
-            Hash::ZERO if own_path.exists() => self.read_genesis(&own_path)?.get_digest(),
-            // A restored cluster knows no genesis. A new index checks this one against its lineage.
-            Hash::ZERO => {
-                let mut copy = tempfile::NamedTempFile::new_in(&self.directory)?;
-                let context = || format!("cannot use {}", path.display());
-                io::copy(&mut File::open(path).with_context(context)?, &mut copy)?;
-                GenesisRecords::read(copy.reopen()?, path, &self.directory)
-                    .with_context(context)?;
-                copy.as_file().sync_all()?;
-                copy.persist(own_path)?;
-                return Ok(());
-            }
-            digest => digest,
+        let report_mismatch = || {
+            anyhow!(
+                "{} has a network with another genesis than {}; its own is {}",
+                self.directory.display(),
+                path.display(),
+                own_path.display()
+            )
         };
-        ensure!(
-            self.read_genesis(path)?.get_digest() == digest,
-            "{} has a network with another genesis than {}; its own is {}",
-            self.directory.display(),
-            path.display(),
-            own_path.display()
-        );
+        if cluster.config.genesis_digest != Hash::ZERO {
+            let digest = self.read_genesis(path)?.get_digest();
+            ensure!(digest == cluster.config.genesis_digest, report_mismatch());
+            return Ok(());
+        }
+        let mut copy = tempfile::NamedTempFile::new_in(&self.directory)?;
+        let context = || format!("cannot use {}", path.display());
+        io::copy(&mut File::open(path).with_context(context)?, &mut copy)?;
+        let genesis =
+            GenesisRecords::read(copy.reopen()?, path, &self.directory).with_context(context)?;
+        if own_path.exists() && self.read_genesis(&own_path)?.get_digest() == genesis.get_digest() {
+            return Ok(());
+        }
+        let base = cluster.config.base.version;
+        match self.compare_lineage(&genesis, base) {
+            Some(true) => {}
+            Some(false) => bail!(
+                "{} and {} do not give the lineage of the restored height {}: one is damaged or of another chain. With the checksums and an index that has that height, --genesis is not needed",
+                path.display(),
+                self.directory.join(BLOCK_LOG_NAME).display(),
+                base.height
+            ),
+            None => ensure!(!own_path.exists(), report_mismatch()),
+        }
+        copy.as_file().sync_all()?;
+        copy.persist(&own_path)?;
         Ok(())
     }
 

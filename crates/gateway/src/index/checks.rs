@@ -1,6 +1,6 @@
 //! What an index must prove before it answers: that it has the cluster's results, and all of them.
 
-use std::{collections::BTreeSet, fs::File, ops::RangeInclusive, path::Path};
+use std::{collections::BTreeSet, fs::File, io::ErrorKind, ops::RangeInclusive, path::Path};
 
 use kiroa_ledger::{Envelope, Status};
 use kiroa_types::{Hash, Header};
@@ -14,12 +14,16 @@ use crate::GatewayError;
 
 impl Index {
     /// Lists the heights at which a stripe ends. A stripe may be ahead of the others, and a recovery
-    /// may have given up its last blocks.
-    pub(crate) fn list_end_heights(&self) -> Result<BTreeSet<u64>, IndexError> {
+    /// may have given up its last blocks. The cluster has no header below `base_height`.
+    pub(crate) fn list_end_heights(&self, base_height: u64) -> Result<BTreeSet<u64>, IndexError> {
         let mut heights = BTreeSet::new();
         for stripe in &self.stripes {
-            heights.extend(stripe.read_progress()?.map(|it| it.version.height));
-            heights.extend(stripe.get_highest_result().map(|it| it.height));
+            let progress_height = stripe.read_progress()?.map(|it| it.version.height);
+            heights.extend(progress_height);
+            // A release without numbered writes advances only the progress.
+            let min_height = base_height.min(progress_height.unwrap_or(0));
+            let result_height = stripe.get_highest_result().map(|it| it.height);
+            heights.extend(result_height.filter(|&it| it >= min_height));
         }
         Ok(heights)
     }
@@ -71,6 +75,11 @@ impl Index {
         let result = self.find_result(height)?;
         let result = result.ok_or_else(|| report_gap(find_stripe(&hash_height(height))))?;
         let block = File::open(block_path).and_then(|file| result.read_block(&file));
+        if (block.as_ref()).is_err_and(|it| it.kind() == ErrorKind::InvalidData) {
+            // Only the requests that read this block fail, as with an index of numbered writes.
+            tracing::warn!(height, "cannot compare the index with a damaged block");
+            return Ok(());
+        }
         let block = block.map_err(|cause| GatewayError::BlockFile {
             path: block_path.to_owned(),
             height,

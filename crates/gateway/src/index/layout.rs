@@ -88,7 +88,7 @@ impl StoredResult {
         block_file.read_exact_at(&mut bytes, self.file_offset)?;
         let block = Block::parse(bytes.into()).ok();
         (block.filter(|it| it.compute_hash() == self.header.block_hash))
-            .ok_or_else(|| io::Error::other("the block file is damaged"))
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the block file is damaged"))
     }
 }
 

@@ -103,7 +103,7 @@ impl Fixture {
     /// Opens the index as a gateway does, and extends it up to `end_height`.
     fn open_index(&self, end_height: u64) -> Result<Index, GatewayError> {
         let index = Index::open(&self.get_path("index"))?;
-        for height in index.list_end_heights()? {
+        for height in index.list_end_heights(0)? {
             let header = &self.headers[height as usize];
             if !index.matches_result(header, compute_header_hash(header, Ledger))? {
                 return Err(GatewayError::OtherChain(height));
@@ -390,4 +390,32 @@ fn stripes_that_lose_different_unsynced_writes_are_completed() {
         let index = fixture.open_index(BLOCK_COUNT).unwrap();
         fixture.check_answers(index).unwrap();
     }
+}
+
+#[test]
+fn index_of_an_earlier_release_opens_with_a_damaged_block() {
+    let fixture = Fixture::new();
+    drop(fixture.open_index(BLOCK_COUNT).unwrap());
+    fixture.remove_write_numbers();
+    let path = fixture.get_path("blocks.bin");
+    let mut bytes = fs::read(&path).unwrap();
+    // The second block's fee recipient.
+    bytes[fixture.blocks[1].1 as usize + 20] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    fixture.check_answers(index).unwrap();
+}
+
+#[test]
+fn index_that_an_earlier_release_continued_needs_no_header_below_the_base() {
+    let fixture = Fixture::new();
+    let index = fixture.open_index(1).unwrap();
+    for stripe in &index.stripes {
+        let mut progress = stripe.read_progress().unwrap().unwrap();
+        progress.version = fixture.headers[3].version;
+        let entries = vec![Entry::new(&PROGRESS_KEY, &encode_value(&progress))];
+        (stripe.store.write_entries(entries, PersistMode::Buffer)).unwrap();
+    }
+    assert_eq!(index.list_end_heights(1).unwrap(), [1, 3].into());
+    assert_eq!(index.list_end_heights(2).unwrap(), [3].into());
 }

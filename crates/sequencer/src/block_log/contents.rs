@@ -1,13 +1,17 @@
 //! What the bytes of a block file prove without a checksum file.
 
+use std::io::Read;
+
 use kiroa_ledger::{Ledger, Transaction, decode_timestamp};
-use kiroa_types::{Block, Runtime, limits::MAX_BLOCK_BATCHES};
+use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockReader, Runtime, limits::MAX_BLOCK_BATCHES};
 use rayon::prelude::*;
 
 /// The number of transactions in one parallel verification task.
 const VERIFICATION_CHUNK_SIZE: usize = 512;
 /// The unit that a power loss writes wholly or not at all.
 const SECTOR_BYTES: u64 = 512;
+/// The length of a block without batches.
+const EMPTY_BLOCK_BYTES: usize = 44;
 
 /// Returns whether the mempool could have built `block`. It admits only valid signatures, and they
 /// cover every byte of a transaction.
@@ -37,6 +41,33 @@ pub(super) fn begins_with_height(tail: &[u8], height: u64) -> bool {
     pairs.all(|(&byte, expected)| byte == expected || byte == 0)
 }
 
+/// Returns whether `tail`, at the file's `offset`, has only zeros in one of its sectors.
+pub(super) fn has_unwritten_sector(tail: &[u8], offset: u64) -> bool {
+    let first_length = (SECTOR_BYTES - offset % SECTOR_BYTES) as usize;
+    let (first, rest) = tail.split_at(first_length.min(tail.len()));
+    let mut sectors = std::iter::once(first).chain(rest.chunks(SECTOR_BYTES as usize));
+    sectors.any(|sector| sector.iter().all(|&it| it == 0))
+}
+
+/// Returns whether `tail` contains a complete block above `height`, followed by the end of the file
+/// or by the next height. It tries every position, because damage can hide the boundaries.
+pub(super) fn has_later_block(tail: &[u8], height: u64) -> bool {
+    let later_heights = height + 1..=height + (tail.len() / EMPTY_BLOCK_BYTES) as u64;
+    let find_rest = |position: usize| {
+        let bytes = &tail[position..];
+        let later_height = u64::from_le_bytes(*bytes.first_chunk()?);
+        later_heights.contains(&later_height).then_some(())?;
+        let mut reader = BlockReader::new(Read::chain(&BLOCK_FILE_MAGIC[..], bytes)).ok()?;
+        let block = reader.next()?.ok()?;
+        Some((&bytes[block.as_bytes().len()..], later_height + 1))
+    };
+    let mut candidates = (EMPTY_BLOCK_BYTES..tail.len()).filter_map(find_rest);
+    candidates.any(|(rest, next_height)| {
+        let mut pairs = rest.iter().zip(next_height.to_le_bytes());
+        pairs.all(|(&byte, expected)| byte == expected)
+    })
+}
+
 /// Returns whether `tail`, at the file's `offset`, is the start of one block, followed at most by
 /// sectors of zeros. A damaged length also reaches the end of the file, but it contradicts the
 /// lengths that it contains or is part of.
@@ -51,7 +82,7 @@ pub(super) fn is_incomplete_block(tail: &[u8], offset: u64) -> bool {
     };
     // `None` if the bytes end first, and otherwise the block is complete or inconsistent.
     let find_end = || {
-        let (batch_count, mut position) = (read_length(40)?, 44);
+        let (batch_count, mut position) = (read_length(40)?, EMPTY_BLOCK_BYTES);
         if batch_count > MAX_BLOCK_BATCHES {
             return Some(());
         }

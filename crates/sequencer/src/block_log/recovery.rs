@@ -3,14 +3,20 @@
 //! Nothing is written or submitted until every uncommitted block has passed, so a refusal leaves
 //! both files and the cluster unchanged, and the next start refuses them again.
 
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
 use kiroa_types::{
-    BLOCK_FILE_MAGIC, Block, BlockFileError, Header, Rules, StateVersion, limits::MAX_BLOCK_BYTES,
+    BLOCK_FILE_MAGIC, Block, BlockFileError, Hash, Header, Rules, StateVersion,
+    limits::MAX_BLOCK_BYTES,
 };
 
 use super::{
     BlockLog, BlockLogError, append_extension,
     checksums::{BlockEntry, ResultEntry},
-    contents::{begins_with_height, has_valid_signatures, is_incomplete_block, needs_rules_2},
+    contents::{
+        begins_with_height, has_later_block, has_unwritten_sector, has_valid_signatures,
+        is_incomplete_block, needs_rules_2,
+    },
     reader::{LogReader, open_reader},
     store_copy,
 };
@@ -25,6 +31,26 @@ pub(crate) struct ClusterState {
     /// A version at or below `committed`, from which the log's blocks must lead to its lineage. A
     /// block's hash does not cover its parent, so two chains can have equal empty blocks.
     pub(crate) ancestor: Option<StateVersion>,
+    /// The committed blocks' hashes for [`Self::list_disputed_heights`]; empty at the first attempt.
+    pub(crate) block_hashes: BTreeMap<u64, Hash>,
+}
+
+impl ClusterState {
+    /// Returns the heights whose block hashes can show that `error` is only damage to an old block.
+    pub(crate) fn list_disputed_heights(
+        &self,
+        error: &BlockLogError,
+    ) -> Option<RangeInclusive<u64>> {
+        let committed_height = self.committed.version.height;
+        let is_disputed = match *error {
+            BlockLogError::OtherLineage { .. } => true,
+            BlockLogError::ChecksumMismatch(height) => height < committed_height,
+            _ => false,
+        };
+        // A cluster has no header below its base.
+        let ancestor = (self.ancestor).filter(|it| it.height >= self.base.version.height)?;
+        is_disputed.then_some(ancestor.height + 1..=committed_height)
+    }
 }
 
 /// The position after the blocks that have passed their checks.
@@ -72,7 +98,11 @@ impl BlockLog {
             return Err(BlockLogError::LostBlock(scan.height + 1));
         }
         if let Some(defect) = defect {
-            let is_all_recorded = match scan.last_block {
+            let is_all_recorded = match &scan.last_block {
+                // An append that has lost the sector of its batch count begins like an empty block.
+                Some(block) if block.transaction_count() == 0 => {
+                    recorded_height >= Some(scan.height - 1)
+                }
                 Some(_) => recorded_height == Some(scan.height),
                 None => self.checksums.has_header(),
             };
@@ -82,6 +112,7 @@ impl BlockLog {
             self.checksums.reset(first_height)?;
         }
         self.store_entries(&scan, cluster)?;
+        self.last_result_height = self.find_recorded_result(0..=u64::MAX)?.unwrap_or(0);
         self.end_offset = scan.end_offset;
         Ok(())
     }
@@ -106,10 +137,22 @@ impl BlockLog {
         let committed_height = committed.version.height;
         let mut version = cluster.ancestor.filter(|it| it.height + 1 >= first_height);
         let start_height = version.map_or(committed_height, |it| it.height + 1);
+        // The last block that differs from the cluster's, until an equal one with transactions shows
+        // that it is damaged, and not of another chain.
+        let mut differing_height = None;
         for height in start_height.min(committed_height)..=committed_height {
             let block = scan.reader.find_block(|it| it == height)?;
             let block = block.ok_or(BlockLogError::MissingBlock(committed_height))?;
-            let entry = BlockEntry::new(&block, scan.reader.offset());
+            let mut entry = BlockEntry::new(&block, scan.reader.offset());
+            match cluster.block_hashes.get(&height) {
+                Some(&block_hash) if block_hash != entry.block_hash => {
+                    tracing::warn!(height, "a block of the log differs from the committed one");
+                    // With the cluster's hash as its checksum, a rebuild refuses the block.
+                    (entry.block_hash, differing_height) = (block_hash, Some(height));
+                }
+                _ if block.transaction_count() > 0 => differing_height = None,
+                _ => {}
+            }
             match self.checksums.read_block(height)? {
                 Some(recorded) if recorded != entry => {
                     return Err(BlockLogError::ChecksumMismatch(height));
@@ -124,6 +167,9 @@ impl BlockLog {
                 *version = version.derive_child(&entry.block_hash);
             }
             scan.accept_block(block);
+        }
+        if let Some(height) = differing_height {
+            return Err(BlockLogError::OtherChain(height));
         }
         match version {
             Some(version) if version != committed.version => Err(BlockLogError::OtherLineage {
@@ -181,7 +227,8 @@ impl BlockLog {
     }
 
     /// Moves the bytes after `scan` to another file if they are one interrupted append. After the
-    /// last recorded block any of its sectors may be missing; elsewhere, only its last ones.
+    /// last recorded block any of its sectors may be missing; elsewhere, only its last ones. The
+    /// checksums may be an earlier copy than the blocks, so they alone prove no interruption.
     fn remove_tail(
         &self,
         scan: &Scan,
@@ -193,10 +240,13 @@ impl BlockLog {
         let mut tail = vec![0; (length - offset).min(MAX_BLOCK_BYTES as u64) as usize];
         self.blocks.read_at(offset, &mut tail)?;
         let has_successor = matches!(defect, Defect::Signature) && scan.reader.offset() < length;
+        let is_torn_block = is_all_recorded
+            && has_unwritten_sector(&tail, offset)
+            && !has_later_block(&tail, height);
         let is_interrupted_append = tail.len() as u64 == length - offset
             && !has_successor
             && begins_with_height(&tail, height)
-            && (is_all_recorded || is_incomplete_block(&tail, offset));
+            && (is_torn_block || is_incomplete_block(&tail, offset));
         if !is_interrupted_append {
             return Err(match defect {
                 Defect::Framing(cause) => BlockLogError::InvalidTail {

@@ -82,6 +82,16 @@ impl Cluster {
         *self.headers.last().unwrap()
     }
 
+    fn get_state(&self) -> ClusterState {
+        ClusterState {
+            committed: self.get_header(),
+            base: self.headers[0],
+            rules: self.rules.clone(),
+            ancestor: None,
+            block_hashes: BTreeMap::new(),
+        }
+    }
+
     fn get_height(&self) -> u64 {
         self.get_header().version.height
     }
@@ -157,12 +167,16 @@ impl Fixture {
             None if height > 0 && cluster.headers.len() == 1 => cluster.genesis,
             None => Some(base.version),
         };
-        log.recover(&ClusterState {
-            committed: cluster.get_header(),
-            base,
-            rules: cluster.rules.clone(),
+        let mut state = ClusterState {
             ancestor,
-        })?;
+            ..cluster.get_state()
+        };
+        if let Err(error) = log.recover(&state) {
+            let heights = state.list_disputed_heights(&error).ok_or(error)?;
+            let hashes = heights.map(|it| (it, cluster.get_result(it).header.block_hash));
+            state.block_hashes = hashes.collect();
+            log.recover(&state)?;
+        }
         for block in log.read_blocks_above(height)? {
             cluster.commit_block(&block?);
             log.record_result(&cluster.get_result(cluster.get_height()))?;
@@ -204,7 +218,7 @@ fn incomplete_last_block_is_removed_and_kept_unless_it_is_committed() {
     let (bytes, offset) = (encode_blocks(&blocks), encode_blocks(&blocks[..2]).len());
     let fixture = Fixture::new(&[]);
     let copy_path = (fixture.directory.path()).join(format!("blocks.bin.removed-{offset}"));
-    for length in (offset + 1..bytes.len()).filter(|it| it - offset < 64 || it % 16 == 0) {
+    for length in offset + 1..bytes.len() {
         fixture.replace_files(&bytes[..length], &[]);
         fixture.assert_refused(&Cluster::new(&blocks));
         let mut cluster = Cluster::new(&blocks[..1]);
@@ -267,7 +281,15 @@ fn flipped_bit_in_a_length_or_transaction_is_refused_without_checksums() {
             let mut damaged = bytes.clone();
             damaged[offset] ^= 1 << bit;
             fixture.replace_files(&damaged, &[]);
-            fixture.assert_refused(&Cluster::new(&[]));
+            let error = fixture.assert_refused(&Cluster::new(&[]));
+            let is_expected = match error {
+                BlockLogError::Damaged(_) => offset < BLOCK_FILE_MAGIC.len(),
+                BlockLogError::InvalidTail { .. } | BlockLogError::InvalidSignature { .. } => {
+                    offset >= BLOCK_FILE_MAGIC.len()
+                }
+                _ => false,
+            };
+            assert!(is_expected, "offset {offset}, bit {bit}: {error}");
         }
     }
 }
@@ -381,11 +403,31 @@ fn empty_log_continues_a_snapshot() {
 }
 
 #[test]
-fn foreign_or_locked_log_is_refused() {
-    let fixture = Fixture::new(&encode_blocks(&create_chain(&[1, 1, 1])));
-    let error = fixture.assert_refused(&Cluster::new(&create_chain(&[1, 0])));
+fn damaged_foreign_or_locked_log_is_refused_and_unchanged() {
+    let mut bytes = encode_blocks(&create_chain(&[1, 1, 1]));
+    let (fixture, foreign) = (Fixture::new(&bytes), Cluster::new(&create_chain(&[1, 0])));
+    let error = fixture.assert_refused(&foreign);
     assert!(matches!(error, BlockLogError::OtherChain(2)));
     let path = fixture.directory.path().join(BLOCK_NAME);
+    let assert_file_refused = |bytes: &[u8], cluster: &Cluster| {
+        fs::write(&path, bytes).unwrap();
+        let result = BlockLog::open(&path).unwrap().recover(&cluster.get_state());
+        assert_eq!(fs::read(&path).unwrap(), bytes);
+        result.unwrap_err()
+    };
+    let error = assert_file_refused(&bytes, &foreign);
+    assert!(matches!(error, BlockLogError::OtherChain(2)));
+    // The first block now declares more transactions than it has.
+    bytes[BLOCK_FILE_MAGIC.len() + 48] += 1;
+    let error = assert_file_refused(&bytes, &Cluster::new(&[]));
+    assert!(matches!(
+        error,
+        BlockLogError::InvalidTail {
+            height: 1,
+            offset: 8,
+            ..
+        }
+    ));
     let _log = BlockLog::open(&path).unwrap();
     assert!(matches!(BlockLog::open(&path), Err(BlockLogError::Locked)));
 }
@@ -401,13 +443,7 @@ fn append_fails_once_a_file_is_deleted_replaced_or_overwritten() {
     ] {
         let directory = TempDir::new().unwrap();
         let mut log = BlockLog::open(&directory.path().join(BLOCK_NAME)).unwrap();
-        let state = ClusterState {
-            committed: cluster.get_header(),
-            base: cluster.get_header(),
-            rules: Rules::default(),
-            ancestor: None,
-        };
-        log.recover(&state).unwrap();
+        log.recover(&cluster.get_state()).unwrap();
         log.append_block(&blocks[0]).unwrap();
         if is_removed {
             fs::remove_file(directory.path().join(name)).unwrap();
@@ -425,4 +461,105 @@ fn append_fails_once_a_file_is_deleted_replaced_or_overwritten() {
             (name == BLOCK_NAME && is_removed).then_some(bytes)
         );
     }
+}
+
+#[test]
+fn complete_copy_that_replaces_the_open_file_is_accepted_at_the_next_start() {
+    let (blocks, directory) = (create_chain(&[1, 1]), TempDir::new().unwrap());
+    let [path, copy_path] = [BLOCK_NAME, "copy"].map(|it| directory.path().join(it));
+    let mut log = BlockLog::open(&path).unwrap();
+    log.recover(&Cluster::new(&[]).get_state()).unwrap();
+    log.append_block(&blocks[0]).unwrap();
+    fs::copy(&path, &copy_path).unwrap();
+    fs::rename(&copy_path, &path).unwrap();
+    log.append_block(&blocks[1]).unwrap_err();
+    let mut log = BlockLog::open(&path).unwrap();
+    log.recover(&Cluster::new(&blocks[..1]).get_state())
+        .unwrap();
+    log.append_block(&blocks[1]).unwrap();
+    assert_eq!(fs::read(&path).unwrap(), encode_blocks(&blocks));
+}
+
+#[test]
+fn damage_after_an_earlier_copy_of_the_checksums_is_refused() {
+    for payment_counts in [&[1, 9, 0, 1][..], &[1, 9, 0], &[1, 9]] {
+        let blocks = create_chain(payment_counts);
+        let fixture = Fixture::with_commits(&mut Cluster::new(&[]), &blocks[..1]);
+        let (bytes, checksums) = (encode_blocks(&blocks), fixture.read_file(CHECKSUM_NAME));
+        let [start, end] = [1, 2].map(|count| encode_blocks(&blocks[..count]).len());
+        let assert_refused = |damaged: &[u8]| {
+            fixture.replace_files(damaged, &checksums);
+            fixture.assert_refused(&Cluster::new(&[]));
+        };
+        // The lengths of the first batch and transaction, and the last signature.
+        for offset in (start + 44..start + 56).chain([end - 20]) {
+            let mut damaged = bytes.clone();
+            damaged[offset] ^= 1;
+            assert_refused(&damaged);
+        }
+        if end < bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[512..1024].fill(0);
+            assert_refused(&damaged);
+        }
+    }
+}
+
+#[test]
+fn append_that_lost_any_one_sector_is_removed_at_any_alignment() {
+    // Empty blocks move the last block's prefix across the sector boundary in steps of 4 bytes.
+    for empty_count in 0..128 {
+        let blocks = create_chain(&[vec![0; empty_count], vec![9]].concat());
+        let (committed, bytes) = (&blocks[..empty_count], encode_blocks(&blocks));
+        let (start, mut cluster) = (encode_blocks(committed).len(), Cluster::new(&[]));
+        let fixture = Fixture::with_commits(&mut cluster, committed);
+        let checksums = fixture.read_file(CHECKSUM_NAME);
+        for sector in start / 512..bytes.len().div_ceil(512) {
+            let (mut torn, mut started) = (bytes.clone(), cluster.clone());
+            torn[start.max(sector * 512)..bytes.len().min(sector * 512 + 512)].fill(0);
+            fixture.replace_files(&torn, &checksums);
+            let result = fixture.run_sequencer(&mut started, &[]);
+            assert!(
+                result.is_ok(),
+                "offset {start}, sector {sector}: {result:?}"
+            );
+            assert!(fixture.read_file(BLOCK_NAME).starts_with(&bytes[..start]));
+        }
+    }
+}
+
+#[test]
+fn refused_rebuild_stores_no_header_hash() {
+    let blocks = create_chain(&[1, 1, 1]);
+    // The checksum file is created at height 2, so the first header hash is that of height 3.
+    let fixture = Fixture::new(&encode_blocks(&blocks[..2]));
+    (fixture.run_sequencer(&mut Cluster::new(&blocks[..2]), &blocks)).unwrap();
+    let (files, mut foreign) = (fixture.disk.export_files(), Cluster::new(&[]));
+    foreign.headers = vec![Header::from_genesis_root(Hash([4; 32]))];
+    let error = fixture.run_sequencer(&mut foreign, &[]).unwrap_err();
+    assert!(matches!(
+        error,
+        BlockLogError::OtherResult { height: 3, .. }
+    ));
+    assert!(fixture.disk.export_files() == files);
+    fixture.run_sequencer(&mut Cluster::new(&[]), &[]).unwrap();
+}
+
+#[test]
+fn damaged_committed_block_without_a_checksum_stops_only_a_rebuild() {
+    let blocks = create_chain(&[1, 1, 0, 1]);
+    let mut bytes = encode_blocks(&blocks[..3]);
+    // The first block's fee recipient.
+    bytes[20] ^= 1;
+    let (fixture, mut cluster) = (Fixture::new(&bytes), Cluster::new(&blocks[..3]));
+    // This start creates the checksums, but stores no header hash.
+    fixture.run_sequencer(&mut cluster, &[]).unwrap();
+    fixture.run_sequencer(&mut cluster, &blocks).unwrap();
+    assert_eq!(cluster.headers, Cluster::new(&blocks).headers);
+    let error = fixture.assert_refused(&Cluster::new(&[]));
+    assert!(matches!(error, BlockLogError::ChecksumMismatch(1)));
+    // Another chain also has the empty block that follows.
+    let foreign = Fixture::new(&encode_blocks(&create_chain(&[1, 2, 0, 1])));
+    let error = foreign.assert_refused(&Cluster::new(&blocks[..3]));
+    assert!(matches!(error, BlockLogError::OtherChain(2)));
 }

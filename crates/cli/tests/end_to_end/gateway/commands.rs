@@ -101,7 +101,10 @@ async fn added_node_leaves_the_mempool_its_port() {
     let addition = "cluster --dir network add shard --host 127.0.0.1";
     let mut command = devnet.create_tool(&format!("{addition} --port {mempool_port}"));
     assert_refused(&mut command, "which is the mempool's");
+    run_tool(&devnet, "credentials --dir network add reader --role query");
     run_tool(&devnet, addition);
+    let bundle = Cluster::open(devnet.get_path("bundles/clients/reader")).unwrap();
+    assert_eq!(bundle.find_mempool_port(), Some(mempool_port));
     assert_eq!(get_highest_port(), mempool_port + 1);
     run_tool(&devnet, "cluster --dir network wait");
     let pid = devnet.find_process("gateway");

@@ -2,7 +2,6 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
     path::PathBuf,
     process::{Command, Stdio},
     time::{Duration, Instant},
@@ -19,8 +18,8 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Process, THREAD_FLAGS, TIMEOUT, create_command, list_children, print_logs, run_successfully,
-    wait_until,
+    Process, THREAD_FLAGS, TIMEOUT, create_command, encode_block_file, list_children, print_logs,
+    run_successfully, wait_until,
 };
 
 pub(super) const BALANCE: u64 = 1_000_000_000;
@@ -204,24 +203,28 @@ impl Devnet {
         command
     }
 
-    /// Commits a block on the stopped network as another proposer would, and returns its height.
-    pub(super) fn append_block(&self, transactions: &[&Vec<u8>]) -> u64 {
+    /// Adds an uncommitted block to the block file of the stopped network, and returns its height.
+    pub(super) fn log_block(&self, transactions: &[&Vec<u8>]) -> u64 {
+        let mut blocks = self.read_blocks();
         let context = BlockContext {
-            height: self.read_blocks().len() as u64 + 1,
+            height: blocks.len() as u64 + 1,
             fee_recipient: [0; 32],
         };
-        let block = Block::from_batches(context, &[encode_batch(transactions)]).unwrap();
-        let log = File::options()
-            .append(true)
-            .open(self.get_path("blocks.bin"));
-        log.unwrap().write_all(block.as_bytes()).unwrap();
+        blocks.push(Block::from_batches(context, &[encode_batch(transactions)]).unwrap());
+        fs::write(self.get_path("blocks.bin"), encode_block_file(&blocks)).unwrap();
+        context.height
+    }
+
+    /// Commits a block on the stopped network as another proposer would, and returns its height.
+    pub(super) fn append_block(&self, transactions: &[&Vec<u8>]) -> u64 {
+        let height = self.log_block(transactions);
         let mut nodes = self.create_tool("up --dir network --log-dir network/logs");
         let mut nodes = Process(nodes.stdout(Stdio::null()).spawn().unwrap());
         run_successfully(&mut self.create_tool("status --dir network --wait 120s"));
         run_successfully(&mut self.create_tool("submit --dir network --blocks network/blocks.bin"));
         send_signal(&nodes.0.id().to_string(), Signal::TERM);
         nodes.0.wait().unwrap();
-        context.height
+        height
     }
 
     /// Repeats the submission while the gateway is unavailable, as on an overloaded machine.

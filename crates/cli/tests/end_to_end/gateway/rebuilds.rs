@@ -1,6 +1,10 @@
 //! Networks that are rebuilt from their block file, or restored from a backup.
 
-use std::fs;
+use std::{
+    fs,
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
 use kiroa_config::Cluster;
 use kiroa_gateway::TransactionReport;
@@ -8,9 +12,10 @@ use kiroa_ledger::TransactionBody;
 use kiroa_types::{Block, BlockContext, encode_batch};
 use tokio::task::block_in_place;
 
-use super::network::{BALANCE, Devnet, Wallets};
+use super::network::{BALANCE, Devnet, Wallets, compute_id, create_genesis};
 use crate::fixture::{
-    POLL_INTERVAL, THREAD_FLAGS, assert_refused, encode_block_file, run_successfully,
+    POLL_INTERVAL, Process, THREAD_FLAGS, TIMEOUT, assert_refused, encode_block_file,
+    run_successfully,
 };
 
 /// Removes everything from the directory of the stopped `devnet`, except `kept_names`.
@@ -153,6 +158,17 @@ async fn restore_brings_back_the_state_the_blocks_and_the_index() {
         if has_earlier_index {
             fs::rename(&earlier_index, devnet.get_path("gateway")).unwrap();
         }
+        let (path, mut foreign) = (
+            devnet.directory.path().join("genesis.json"),
+            create_genesis(),
+        );
+        foreign["min_fee"] = 2.into();
+        fs::write(&path, foreign.to_string()).unwrap();
+        assert_refused(
+            &mut devnet.create_command(),
+            "do not give the lineage of the restored",
+        );
+        fs::write(&path, create_genesis().to_string()).unwrap();
         devnet.restart();
         assert_reports(&devnet, &payments, &reports).await;
         let restored_proof = devnet.client.get_proof(&reports[0].id).await.unwrap();
@@ -166,4 +182,71 @@ async fn restore_brings_back_the_state_the_blocks_and_the_index() {
     restore_network(&devnet, &[]);
     assert_refused(&mut devnet.create_command(), "blocks.bin");
     assert!(!devnet.get_path("blocks.bin").exists());
+}
+
+#[tokio::test]
+async fn sequencer_commits_a_logged_block_at_its_start() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let [first, second] = [0, 1].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    devnet.stop();
+    let height = devnet.log_block(&[&second, &first, &first]);
+    devnet.restart();
+    let report = devnet.look_up(&first).await;
+    let actual = (report.height, report.index, report.status);
+    assert_eq!(actual, (Some(height), Some(1), Some(0)));
+    assert_eq!(devnet.commit_one(&second).await.status, Some(0));
+}
+
+#[tokio::test]
+async fn network_without_checksums_starts_with_a_damaged_committed_block() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let payments = [0, 1, 2].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    for payment in &payments[..2] {
+        assert_eq!(devnet.commit_one(payment).await.status, Some(0));
+    }
+    // This waits until the index has written both blocks.
+    devnet.read_history(wallets.get_address(0), 10).await;
+    devnet.stop();
+    fs::remove_file(devnet.get_path("blocks.bin.checksums")).unwrap();
+    let mut bytes = fs::read(devnet.get_path("blocks.bin")).unwrap();
+    // The first block's fee recipient.
+    bytes[20] ^= 1;
+    fs::write(devnet.get_path("blocks.bin"), bytes).unwrap();
+    devnet.restart();
+    assert_eq!(devnet.commit_one(&payments[2]).await.status, Some(0));
+}
+
+#[tokio::test]
+async fn gateway_starts_on_a_halted_cluster_whose_next_block_is_logged() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let [first, second] = [0, 1].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    devnet.stop();
+    let height = devnet.append_block(&[&first]);
+    devnet.log_block(&[&second]);
+    let path = devnet.get_path("cluster.toml");
+    let tuning = format!("\n[tuning.coordinator]\nhalt_height = {height}\n");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &tuning).unwrap();
+    let _processes = [
+        "up --dir network --log-dir network/logs".to_owned(),
+        format!("gateway --dir network --listen {}", devnet.address),
+    ]
+    .map(|it| {
+        Process(
+            devnet
+                .create_tool(&it)
+                .stdout(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    });
+    let (id, deadline) = (compute_id(&first), Instant::now() + TIMEOUT);
+    let report = loop {
+        match devnet.client.get_transaction(&id, Duration::ZERO).await {
+            Err(error) if error.is_retryable() && Instant::now() < deadline => {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            result => break result.unwrap(),
+        }
+    };
+    assert_eq!((report.height, report.status), (Some(height), Some(0)));
 }
