@@ -12,22 +12,36 @@ use crate::{BackupError, cluster::RETRY_INTERVAL, error::Result};
 /// Number of nodes that are asked at a time.
 const CONCURRENT_CALL_COUNT: usize = 4;
 
-/// Returns the schedule that `node` runs, and the revision of its `cluster.toml`.
-async fn query_node_schedule(client: &Client, node: NodeId) -> Option<(Rules, u64)> {
-    let diagnostics = client.get_diagnostics(node, None).await.ok()?;
-    let mut samples = diagnostics.samples.iter();
-    let labels = &samples.find(|it| it.name == "build_info")?.labels;
-    let rules = labels.get("rules")?.parse().ok()?;
-    Some((rules, diagnostics.sum_values("config_revision")))
+/// The schedule that a node follows.
+struct NodeSchedule {
+    rules: Rules,
+    /// The revision of `cluster.toml` that the node has loaded.
+    revision: u64,
+    /// False for an older release, which reports only the schedule that it started with.
+    is_current: bool,
 }
 
-/// Gives `config` the schedule `rules` of a node at `revision`, unless `config` is at least as new
-/// and schedules a change for which that node has not been restarted yet.
-fn apply_node_schedule(config: &mut ClusterConfig, rules: Rules, revision: u64) {
-    if config.revision < revision || rules.iter_schedule().count() > 1 {
-        config.rules = rules;
+/// Returns the schedule that `node` will restart with, or else the one that it runs.
+async fn query_node_schedule(client: &Client, node: NodeId) -> Option<NodeSchedule> {
+    let diagnostics = client.get_diagnostics(node, None).await.ok()?;
+    let find_sample = |name: &str| diagnostics.samples.iter().find(|it| it.name == name);
+    let pending = find_sample("config_pending_rules");
+    let sample = (pending.filter(|it| it.value > 0)).or_else(|| find_sample("build_info"))?;
+    Some(NodeSchedule {
+        rules: sample.labels.get("rules")?.parse().ok()?,
+        revision: diagnostics.sum_values("config_revision"),
+        is_current: pending.is_some(),
+    })
+}
+
+/// Gives `config` the `schedule` of a node, unless `config` is newer. A schedule that may be
+/// superseded does not get the node's revision, so a restore still compares it with that revision.
+fn apply_node_schedule(config: &mut ClusterConfig, schedule: NodeSchedule) {
+    if schedule.is_current && schedule.revision >= config.revision {
+        (config.rules, config.revision) = (schedule.rules, schedule.revision);
+    } else if schedule.revision > config.revision && config.rules == Rules::default() {
+        config.rules = schedule.rules;
     }
-    config.revision = config.revision.max(revision);
 }
 
 /// Returns the `cluster.toml` of `client` with the `rules` and the `revision` of the running cluster.
@@ -38,18 +52,17 @@ pub async fn query_running_config(client: &Client, timeout: Duration) -> Result<
         let mut config = client.get_config();
         let leader = client.get_status().await.ok().map(|(index, _)| index);
         if let Some(index) = leader
-            && let Some((rules, revision)) =
-                query_node_schedule(client, NodeId::Coordinator(index)).await
+            && let Some(schedule) = query_node_schedule(client, NodeId::Coordinator(index)).await
         {
-            apply_node_schedule(&mut config, rules, revision);
+            apply_node_schedule(&mut config, schedule);
             return Ok(config);
         }
         let calls = stream::iter(config.list_state_nodes());
         let calls = calls.map(|node| query_node_schedule(client, node));
         let mut answers = calls.buffer_unordered(CONCURRENT_CALL_COUNT);
         while let Some(answer) = answers.next().await {
-            if let Some((rules, revision)) = answer {
-                apply_node_schedule(&mut config, rules, revision);
+            if let Some(schedule) = answer {
+                apply_node_schedule(&mut config, schedule);
                 return Ok(config);
             }
         }

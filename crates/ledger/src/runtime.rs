@@ -274,6 +274,10 @@ impl Runtime for Ledger {
         Vec::from_iter(schedule).into()
     }
 
+    fn check_schedule(&self, rules: &Rules) -> Result<(), String> {
+        (Self::from_rules(rules).map(drop)).map_err(|error| error.to_string())
+    }
+
     fn get_unrecorded_rules_version(&self) -> Option<u32> {
         Some(1)
     }

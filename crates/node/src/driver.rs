@@ -211,7 +211,7 @@ impl<M: Machine> Driver<M> {
         });
     }
 
-    /// Makes the node stop before the height of `outdated`. Returns false if it has passed that.
+    /// Makes the node stop before the height of `outdated`. Returns false if it has reached that.
     pub(crate) fn set_outdated_rules(self: &Arc<Self>, outdated: Option<OutdatedRules>) -> bool {
         let (limit, mut is_set) = (outdated.map(|it| (it.height, it.into())), false);
         self.process_input(|core, _| is_set = core.endpoint.set_height_limit(limit));

@@ -183,7 +183,7 @@ impl Drop for Executor {
 struct Launch<'a> {
     cluster: &'a Cluster,
     node: NodeId,
-    rules: kiroa_types::Rules,
+    runtime: Arc<dyn Runtime>,
     settings: Settings,
     options: NodeOptions,
     incarnation: u64,
@@ -321,7 +321,7 @@ impl Node {
         let launch = Launch {
             cluster,
             node,
-            rules: runtime.get_rules(),
+            runtime: runtime.clone(),
             settings,
             options,
             incarnation,
@@ -412,7 +412,7 @@ impl Node {
         );
         let driver = Driver::start(endpoint, &launch.cluster.config, self.resources.clone())
             .map_err(NodeError::Resource)?;
-        let reloader = Reloader::start(launch.cluster, (launch.node, launch.rules), &driver);
+        let reloader = Reloader::start(launch.cluster, (launch.node, launch.runtime), &driver);
         self.reloader_guard = Some(reloader.map_err(NodeError::Resource)?);
         let options = ApiOptions {
             history_id: launch.cluster.config.history_id,

@@ -11,6 +11,7 @@ use std::{
 };
 
 use kiroa_protocol::Metrics;
+use kiroa_types::Rules;
 use parking_lot::{Condvar, Mutex};
 
 use crate::log_writer;
@@ -77,6 +78,8 @@ pub(crate) struct ProcessMetrics {
     directory_sampler: Arc<Sampler<DirectorySample>>,
     versions: Vec<(&'static str, String)>,
     revision: AtomicU64,
+    /// The loaded schedule, while the node runs with another one.
+    pending_rules: Mutex<Option<Rules>>,
     config_digest: AtomicU64,
     protocol_version: AtomicU64,
     has_incomplete_replica_change: AtomicBool,
@@ -100,6 +103,7 @@ impl ProcessMetrics {
             data_directory,
             versions,
             revision: revision.into(),
+            pending_rules: Mutex::default(),
             config_digest: 0.into(),
             protocol_version: 0.into(),
             has_incomplete_replica_change: false.into(),
@@ -111,7 +115,7 @@ impl ProcessMetrics {
 
     /// Records the loaded revision of `cluster.toml`, and returns the previous one.
     pub(crate) fn replace_revision(&self, revision: u64) -> u64 {
-        self.revision.swap(revision, Ordering::Relaxed)
+        self.revision.swap(revision, Ordering::Release)
     }
 
     /// Records the loaded `config`, and the `digest` of its file.
@@ -121,6 +125,11 @@ impl ProcessMetrics {
         self.protocol_version
             .store(config.protocol_version.into(), Ordering::Relaxed);
         self.config_digest.store(digest, Ordering::Relaxed);
+    }
+
+    /// Records the schedule that the node will restart with. Call it before [`Self::replace_revision`].
+    pub(crate) fn set_pending_rules(&self, rules: Option<Rules>) {
+        *self.pending_rules.lock() = rules;
     }
 
     pub(crate) fn set_reload_failure(&self, has_failure: bool) {
@@ -138,8 +147,13 @@ impl ProcessMetrics {
         metrics.add_gauge(
             "config_revision",
             "The revision of cluster.toml that the node has loaded.",
-            self.revision.load(Ordering::Relaxed),
+            self.revision.load(Ordering::Acquire),
         );
+        // Read after the revision, so that the schedule is never the older of the two.
+        let pending_rules = self.pending_rules.lock().as_ref().map(Rules::to_string);
+        let help = "1 while the node awaits a restart for the loaded schedule, which is the label.";
+        (metrics.add_gauge("config_pending_rules", help, pending_rules.is_some().into()))
+            .add_label("rules", pending_rules.unwrap_or_default());
         metrics.add_gauge(
             "config_protocol",
             "The protocol version in the loaded cluster.toml.",

@@ -12,7 +12,7 @@ use kiroa_config::{
     NodeAddress, RELOAD_INTERVAL,
 };
 use kiroa_protocol::{DRAIN_TIME, Machine};
-use kiroa_types::{HistoryId, NodeId, Rules};
+use kiroa_types::{HistoryId, NodeId, Runtime};
 
 use crate::{
     UnsupportedProtocol, build::check_protocol_version, check_tuning, driver::Driver,
@@ -40,6 +40,7 @@ pub(crate) struct Reloader<M: Machine> {
     driver: Weak<Driver<M>>,
     watcher: DirectoryWatcher,
     config: ClusterConfig,
+    runtime: Arc<dyn Runtime>,
     start_rules: StartRules,
     /// The removed nodes that are still connected, with the end of their drain time.
     draining_nodes: BTreeMap<NodeId, (NodeAddress, Instant)>,
@@ -54,10 +55,10 @@ fn check_directory(cluster: &Cluster, credentials: &Credentials) -> Result<(), C
 
 impl<M: Machine> Reloader<M> {
     /// Starts a thread that reloads the directory of `cluster` until the result is dropped. The
-    /// node runs with `rules`.
+    /// node runs with `runtime`.
     pub(crate) fn start(
         cluster: &Cluster,
-        (node, rules): (NodeId, Rules),
+        (node, runtime): (NodeId, Arc<dyn Runtime>),
         driver: &Arc<Driver<M>>,
     ) -> std::io::Result<mpsc::Sender<()>> {
         let mut reloader = Self {
@@ -66,9 +67,10 @@ impl<M: Machine> Reloader<M> {
             watcher: DirectoryWatcher::new(cluster.clone(), Identity::Node(node)),
             config: cluster.config.clone(),
             start_rules: StartRules {
-                running: rules,
+                running: runtime.get_rules(),
                 configured: cluster.config.rules.clone(),
             },
+            runtime,
             draining_nodes: BTreeMap::new(),
             last_error: None,
         };
@@ -124,19 +126,26 @@ impl<M: Machine> Reloader<M> {
         Ok(())
     }
 
-    /// Keeps the node from passing a height for which `config` has other rules (P1). Fails if that
-    /// height is committed, because the node could not start with `config`.
+    /// Keeps the node from passing a height for which `config` has other rules (P1). Fails, and
+    /// keeps the loaded schedule, if the node could not start with `config`.
     fn apply_rules(
         &self,
         driver: &Arc<Driver<M>>,
         config: &ClusterConfig,
     ) -> Result<(), ConfigError> {
         let outdated = self.start_rules.find_difference(&config.rules);
+        let needs_restart = outdated.as_ref().is_some_and(|it| it.needs_restart);
+        if needs_restart {
+            (self.runtime.check_schedule(&config.rules)).map_err(ConfigError::InvalidParameter)?;
+        }
         let is_applied = driver.set_outdated_rules(outdated.clone());
-        outdated.filter(|_| !is_applied).map_or(Ok(()), |outdated| {
-            let detail = format!("{outdated}, and that height is committed");
-            Err(ConfigError::InvalidParameter(detail))
-        })
+        if let Some(outdated) = outdated.filter(|_| !is_applied) {
+            let detail = format!("{outdated}, and that height is committed or in progress");
+            return Err(ConfigError::InvalidParameter(detail));
+        }
+        let pending_rules = needs_restart.then(|| config.rules.clone());
+        driver.resources.process.set_pending_rules(pending_rules);
+        Ok(())
     }
 
     /// Applies the revocations and the nodes of `change` even if its other files are unusable. Only

@@ -126,7 +126,7 @@ impl<M: Machine> Endpoint<M> {
     }
 
     /// Replaces the height before whose block the node stops, and the cause that it then reports.
-    /// Returns false, and sets no limit, if the node has seen that height committed.
+    /// Returns false, and changes nothing, if the node has seen a block at that height.
     pub fn set_height_limit(
         &mut self,
         limit: Option<(u64, Box<dyn std::error::Error + Send + Sync>)>,

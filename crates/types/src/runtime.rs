@@ -19,6 +19,12 @@ pub trait Runtime: Send + Sync + 'static {
         Rules::default()
     }
 
+    /// Fails with the cause if the program cannot start with `rules` in its `cluster.toml`. A running
+    /// node then refuses that file. A program that does not read the value keeps the default.
+    fn check_schedule(&self, _rules: &Rules) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Returns the version that executed every block of a data directory or snapshot from a release
     /// that stored no rules, if only one version existed then. Otherwise such data is taken to have
     /// the rules of the first program that opens it.

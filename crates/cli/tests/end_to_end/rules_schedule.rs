@@ -44,7 +44,7 @@ fn write_rules(fixture: &Fixture, rules: &str) {
 }
 
 /// Publishes `rules`, and returns the standard error of `kiroa cluster wait`.
-fn publish_rules(fixture: &Fixture, rules: &str) -> String {
+pub(crate) fn publish_rules(fixture: &Fixture, rules: &str) -> String {
     write_rules(fixture, rules);
     run_successfully(&mut fixture.create_command("cluster update"));
     let mut wait = fixture.create_command("cluster wait --timeout 120s");
@@ -109,6 +109,21 @@ fn schedule_that_no_node_can_start_with_is_refused() {
         assert_refused(&mut fixture.create_command("cluster update"), cause);
         assert_refused(&mut fixture.create_command("cluster wait"), cause);
     }
+    for node in fixture.list_nodes() {
+        wait_until("the node reports the file", || {
+            fixture.read_metric(node, "config_reload_failure") == Some(1)
+        });
+    }
+    submit_through(&fixture, 8);
+}
+
+#[test]
+fn nodes_pass_the_height_of_an_unsupported_schedule() {
+    let fixture = start_cluster("--shards 1 --partitions 1");
+    submit_through(&fixture, 2);
+    let cause = "the ledger's rules are 1, 2, or 1,2@HEIGHT";
+    write_rules(&fixture, "1,3@6");
+    assert_refused(&mut fixture.create_command("cluster update"), cause);
     for node in fixture.list_nodes() {
         wait_until("the node reports the file", || {
             fixture.read_metric(node, "config_reload_failure") == Some(1)

@@ -11,6 +11,8 @@ type StopCause = Box<dyn Error + Send + Sync>;
 #[derive(Default)]
 pub(super) struct HeightLimit {
     committed_height: u64,
+    /// The highest block that a message has named, committed or not.
+    last_height: u64,
     /// The first height that the node must not reach.
     limit: Option<(u64, StopCause)>,
 }
@@ -38,11 +40,14 @@ fn find_heights(message: &Message) -> Option<(u64, u64)> {
 }
 
 impl HeightLimit {
-    /// Replaces the limit. Returns false, and has none, if that height is already committed.
+    /// Replaces the limit. Returns false, and keeps the previous one, if a message has named a block
+    /// at that height: a replica that has logged it cannot start with other rules for it.
     pub(super) fn set_limit(&mut self, limit: Option<(u64, StopCause)>) -> bool {
-        self.limit = limit;
-        let is_passed = |(height, _): &mut (u64, StopCause)| *height <= self.committed_height;
-        self.limit.take_if(is_passed).is_none()
+        let is_valid = (limit.as_ref()).is_none_or(|&(height, _)| height > self.last_height);
+        if is_valid {
+            self.limit = limit;
+        }
+        is_valid
     }
 
     /// Returns the limit's cause in place of the machine's `cause`, if that is [`ForeignRules`]. A
@@ -59,6 +64,7 @@ impl HeightLimit {
     pub(super) fn observe_message(&mut self, message: &Message) -> Option<StopCause> {
         let (committed_height, last_height) = find_heights(message)?;
         self.committed_height = self.committed_height.max(committed_height);
+        self.last_height = self.last_height.max(last_height).max(committed_height);
         let reached_height = last_height.max(self.committed_height.saturating_add(1));
         let limit = self.limit.take_if(|(height, _)| *height <= reached_height);
         limit.map(|(_, cause)| cause)
@@ -67,13 +73,24 @@ impl HeightLimit {
 
 #[cfg(test)]
 mod tests {
+    use kiroa_types::{AttemptId, SessionId};
+
     use super::*;
-    use crate::LiveAttempts;
+    use crate::{LiveAttempt, LiveAttempts};
 
     fn observe_commit(limit: &mut HeightLimit, committed_height: u64) -> bool {
+        observe_attempts(limit, committed_height, Vec::new())
+    }
+
+    fn observe_attempts(
+        limit: &mut HeightLimit,
+        committed_height: u64,
+        attempts: Vec<LiveAttempt>,
+    ) -> bool {
         let message = Message::ShardHeartbeat {
             live_attempts: LiveAttempts {
                 committed_height,
+                attempts,
                 ..LiveAttempts::default()
             },
             partitions: Vec::new(),
@@ -92,5 +109,42 @@ mod tests {
         assert!(!observe_commit(limit, 7));
         assert!(limit.set_limit(Some((10, "cause".into()))));
         assert_eq!([8, 9].map(|it| observe_commit(limit, it)), [false, true]);
+    }
+
+    #[test]
+    fn limit_at_an_uncommitted_block_is_refused() {
+        let attempt = LiveAttempt {
+            session: SessionId {
+                height: 11,
+                base_version: Default::default(),
+                block_hash: Default::default(),
+            },
+            attempt: AttemptId {
+                epoch: 1,
+                sequence: 0,
+                plan_hash: Default::default(),
+            },
+            build: Default::default(),
+            rules_version: 1,
+            read_version: Default::default(),
+            chain_id: None,
+            slice_count: 1,
+            transaction_count: 0,
+            is_final: true,
+        };
+        let limit = &mut HeightLimit::default();
+        assert!(!observe_attempts(limit, 10, vec![attempt]));
+        assert!(!limit.set_limit(Some((11, "cause".into()))));
+        assert!(!observe_commit(limit, 10));
+        assert!(limit.set_limit(Some((12, "cause".into()))));
+    }
+
+    #[test]
+    fn refused_limit_keeps_the_previous_one() {
+        let limit = &mut HeightLimit::default();
+        assert!(!observe_commit(limit, 5));
+        assert!(limit.set_limit(Some((8, "cause".into()))));
+        assert!(!limit.set_limit(Some((5, "cause".into()))));
+        assert_eq!([6, 7].map(|it| observe_commit(limit, it)), [false, true]);
     }
 }

@@ -24,26 +24,34 @@ pub(super) fn check_supported_rules(config: &ClusterConfig) -> Result<()> {
     (ledger.transpose().map(drop)).context("cannot use the `rules` of cluster.toml")
 }
 
-/// Returns the schedule of a coordinator, and the height that it knows to be committed.
-async fn fetch_chain_rules(client: &Client) -> Option<(Rules, u64)> {
+/// Returns the schedule of a coordinator, the height that it knows to be committed, and the highest
+/// one that a replica has logged.
+async fn fetch_chain_rules(client: &Client) -> Option<(Rules, u64, u64)> {
     let (index, status) = client.get_status().await.ok()?;
     let diagnostics = fetch_diagnostics(client, NodeId::Coordinator(index)).await;
     let rules = parse_running_rules(&parse_report(&diagnostics.ok()?))?;
-    Some((rules, status.committed.version.height))
+    let committed_height = status.committed.version.height;
+    let heights = status.replicas.iter().map(|it| it.durable_height);
+    let logged_height = heights.fold(committed_height, u64::max);
+    Some((rules, committed_height, logged_height))
 }
 
-/// Fails if the schedule of `config` has another version for a committed block. The nodes of a
-/// cluster that does not answer check that at their start.
+/// Fails if the schedule of `config` has another version for a committed or logged block. The nodes
+/// of a cluster that does not answer check that at their start.
 pub(super) async fn check_committed_rules(client: &Client, config: &ClusterConfig) -> Result<()> {
     if let Some(rules) = get_configured_rules(config)
-        && let Some((chain, committed_height)) = fetch_chain_rules(client).await
-        && let Err(mismatch) = rules.check_against(&chain, committed_height)
+        && let Some((chain, committed_height, logged_height)) = fetch_chain_rules(client).await
+        && let Err(mismatch) = rules.check_against(&chain, logged_height)
     {
         let height = mismatch.first_height;
+        let state = match height <= committed_height {
+            true => "committed",
+            false => "logged",
+        };
         bail!(
-            "cluster.toml has the rules {rules}, but height {height} was committed under rules \
+            "cluster.toml has the rules {rules}, but height {height} was {state} under rules \
              version {}; restore `rules = \"{chain}\"`, and change only heights above \
-             {committed_height}",
+             {logged_height}",
             chain.get_version(height)
         );
     }

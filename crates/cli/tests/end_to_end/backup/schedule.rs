@@ -1,7 +1,10 @@
 //! A restored cluster keeps the rules that are scheduled above its height.
 
 use super::{damage::corrupt_file, *};
-use crate::uploads::{create_replay, format_lineage_flag};
+use crate::{
+    rules_schedule::publish_rules,
+    uploads::{create_replay, format_lineage_flag},
+};
 
 const LAYOUT: &str = "--shards 1 --partitions 1";
 const SCHEDULE: &str = "1,2@9";
@@ -134,6 +137,30 @@ fn backup_export_and_join_learn_the_schedule_that_their_bundle_lacks() {
     let (bundle, hash) = (bundle.display(), hash.as_str().unwrap());
     let arguments = format!("join --validator {bundle} --trusted-header-hash {hash}");
     assert_needs_schedule(|| create_command(&arguments), "has rules 1,2@9");
+}
+
+#[test]
+fn backup_and_export_store_the_published_schedule_before_the_nodes_restart() {
+    let fixture = Fixture::start("dense", &format!("{LAYOUT} --rules {SCHEDULE}"));
+    let stale_bundle = fixture.directory.path().join("stale");
+    let bundle = add_backup_client(&fixture);
+    run_successfully(Command::new("cp").arg("-a").args([&bundle, &stale_bundle]));
+    for (rules, bundle) in [("1,2@18", &bundle), ("1", &stale_bundle)] {
+        publish_rules(&fixture, rules);
+        let location = fixture.directory.path().join(format!("backup-{rules}"));
+        let mut backup = create_command("backup --once --dir");
+        run_successfully(backup.arg(bundle).arg("--to").arg(&location));
+        let files = export_snapshot(&fixture, bundle);
+        for command in [
+            create_restore_command(&location, ""),
+            create_command(&format!("snapshot import {files}")),
+        ] {
+            assert_eq!(get_created_rules(command), rules);
+        }
+        for name in ["state.snapshot", "header.json"] {
+            fs::remove_file(fixture.directory.path().join(name)).unwrap();
+        }
+    }
 }
 
 /// Returns a cluster that has got its schedule after a backup and an export, and their commands.
