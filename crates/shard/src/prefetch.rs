@@ -20,6 +20,8 @@ const REPEAT_MULTIPLE: u32 = 4;
 const MAX_SLOW_MULTIPLE: u32 = 8;
 /// Hedges of slow reads may repeat one key in this many.
 const KEYS_PER_HEDGED_KEY: usize = 16;
+/// A read that takes this many times as long as the recent ones has a slow replica of its own.
+const OUTLIER_MULTIPLE: u32 = 4;
 /// The credit for such hedges grows up to this multiple of its initial value.
 const MAX_CREDIT_MULTIPLE: isize = 32;
 
@@ -29,6 +31,8 @@ pub(crate) struct HedgePolicy {
     min_delay: Duration,
     max_delay: Duration,
     smoothed_latency: Duration,
+    /// The time that recent answers took, without the bound of `smoothed_latency`.
+    answer_time: Duration,
     credit_keys: isize,
     max_credit_keys: isize,
     /// When each replica last answered a read, or reported that its disk advances.
@@ -41,6 +45,7 @@ impl HedgePolicy {
             min_delay: options.min_hedge_delay,
             max_delay: options.max_hedge_delay,
             smoothed_latency: Duration::ZERO,
+            answer_time: Duration::ZERO,
             credit_keys: options.initial_hedge_credit_keys as isize,
             max_credit_keys: options.initial_hedge_credit_keys as isize * MAX_CREDIT_MULTIPLE,
             advanced_at: BTreeMap::new(),
@@ -192,7 +197,8 @@ impl PartitionRead {
     }
 
     /// As [`Self::start_request`], once the deadline has passed. While a replica may only be slow,
-    /// the request needs the credit of `policy`.
+    /// the request needs the credit of `policy`. Only answers give credit, so an outlier may ask each
+    /// replica once without it, unless all are known to be busy.
     pub(crate) fn start_late_request(
         &mut self,
         now: Timestamp,
@@ -213,12 +219,16 @@ impl PartitionRead {
         // A further request to a working replica would only join its first.
         let has_asked_all = self.requests.len() >= self.replicas.len();
         let is_futile = has_asked_all && self.iter_nodes().all(|it| policy.is_advancing(now, it));
-        if is_charged && (policy.credit_keys <= 0 || is_futile) {
+        let max_wait = policy.max_delay.max(policy.answer_time * OUTLIER_MULTIPLE);
+        let is_outlier = !has_asked_all
+            && self.waiting_since.is_some_and(|it| now >= it + max_wait)
+            && !self.iter_nodes().all(|it| policy.is_advancing(now, it));
+        if is_charged && ((policy.credit_keys <= 0 && !is_outlier) || is_futile) {
             self.deferred_until = now + policy.get_delay(1);
             return None;
         }
         let (node, retry) = self.start_request(now, unreachable, backlogs)?;
-        if is_charged {
+        if is_charged && policy.credit_keys > 0 {
             policy.credit_keys -= self.keys.len() as isize;
             self.charged_requests.push(retry);
         }
@@ -292,6 +302,7 @@ impl PartitionRead {
         }
         let (position, sent_at) = self.requests[usize::from(retry)];
         policy.record_progress(now, self.get_node(position));
+        policy.answer_time = (policy.answer_time + now.saturating_sub(sent_at)) / 2;
         policy.add_credit((self.keys.len() + KEYS_PER_HEDGED_KEY / 2) / KEYS_PER_HEDGED_KEY);
         // Among equally slow replicas a hedge can win by chance, but not in half the time.
         if self.charged_requests.contains(&retry) && now - sent_at <= sent_at - self.requests[0].1 {
@@ -347,6 +358,32 @@ mod tests {
             read.start_late_request(now, &unreachable, &Backlogs::default(), &mut policy);
         }
         read.requests.len() - 1
+    }
+
+    #[test]
+    fn read_at_the_only_slow_replica_is_hedged_without_credit_unless_all_reads_take_as_long() {
+        for (answer_seconds, is_hedged) in [(0, true), (10, false)] {
+            let mut policy = HedgePolicy::new(&ShardOptions::default());
+            (policy.credit_keys, policy.answer_time) = (0, Duration::from_secs(answer_seconds));
+            let members = PartitionReplicas {
+                voters: vec![0, 1, 2],
+                learners: Vec::new(),
+            };
+            let keys = KeyList::from_keys(&[Hash::ZERO]);
+            let (mut read, unreachable) = (
+                PartitionRead::new(0, keys, &members, &[], 0),
+                BTreeSet::new(),
+            );
+            read.start_timer(Timestamp::ZERO);
+            let (slow_replica, _) =
+                read.start_initial_requests(Timestamp::ZERO, &unreachable, false)[0];
+            let end = Duration::from_secs(2);
+            while let Some(now) = read.get_deadline(&policy).filter(|&time| time < end) {
+                policy.record_progress(now, slow_replica);
+                read.start_late_request(now, &unreachable, &Backlogs::default(), &mut policy);
+            }
+            assert_eq!(read.requests.len() > 1, is_hedged);
+        }
     }
 
     #[test]
