@@ -7,4 +7,4 @@
   An export selects its replicas from the layout before it reads, and the feed lists them by `PartitionId`.
 - **Rejected.** The refusal alone leaves the backup without progress while the parent runs.
 - **Test.** `backup_never_asks_a_parent_for_the_blocks_of_a_child`. It does not reach the refusal. Earlier versions passed without the fix: the parent was paused, lacked the blocks, or was cut off before it had applied the revision.
-- **Cost.** None. A log that is already wrong is not repaired.
+- **Cost.** None. A log that is already wrong is neither detected nor repaired, as `tests/known_issues/scripts/membership/backup_keeps_log_that_release_wrote_wrongly.py` shows. Only applying a write set to its base finds that, so the writer would have to replay its log.
