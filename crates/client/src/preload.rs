@@ -155,8 +155,23 @@ impl Client {
         Ok(reference)
     }
 
-    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`, without
-    /// the slowest if eight or more others can verify their batches too. A batch
+    /// Returns one of `shards`, which must not be empty, for each batch of `block`. It leaves out the
+    /// slowest if eight or more others can verify their batches too.
+    pub fn assign_batch_shards(&self, block: &Block, shards: &[u16]) -> Vec<u16> {
+        let (height, batch_count) = (block.context().height, block.iter_batches().len());
+        let fast_shards = self.select_batch_shards(block, shards);
+        let shards = fast_shards.as_deref().unwrap_or(shards);
+        let first_index = match fast_shards.is_some() && batch_count >= shards.len() {
+            true => 0,
+            // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
+            false => (height as usize).wrapping_mul(batch_count) % shards.len(),
+        };
+        let get_shard = |index| shards[(first_index + index) % shards.len()];
+        (0..batch_count).map(get_shard).collect()
+    }
+
+    /// Spreads the batches of `block` over `shards`, such as `ClusterStatus::usable_shards`, as
+    /// [`Self::assign_batch_shards`] does. A batch
     /// that takes twice as long as half of the others is repeated on a second connection, and then
     /// sent to shards that have answered. If the block has over 256 batches or no shard takes one of
     /// them, the result submits the whole block.
@@ -176,15 +191,8 @@ impl Client {
                 )
             })
         };
-        let fast_shards = self.select_batch_shards(&block, shards);
-        let shards = fast_shards.as_deref().unwrap_or(shards);
-        let first_index = match fast_shards.is_some() && batches.len() >= shards.len() {
-            true => 0,
-            // Consecutive blocks continue the rotation, so blocks of few batches still use every shard.
-            false => (height as usize).wrapping_mul(batches.len()) % shards.len(),
-        };
-        let get_first_shard = |index| shards[(first_index + index) % shards.len()];
-        let calls = (0..batches.len()).map(|index| start_call(index, get_first_shard(index), 0));
+        let first_shards = self.assign_batch_shards(&block, shards);
+        let calls = (0..batches.len()).map(|index| start_call(index, first_shards[index], 0));
         let mut calls = FuturesUnordered::from_iter(calls);
         let mut references = vec![None; batches.len()];
         // The evidence against a call is that others have ended. A slow link of this client delays
@@ -212,7 +220,7 @@ impl Client {
                 None => {
                     for index in (0..batches.len()).filter(|&it| references[it].is_none()) {
                         let shard = match repeat_count {
-                            0 => get_first_shard(index),
+                            0 => first_shards[index],
                             _ => prompt_shards[0],
                         };
                         prompt_shards.rotate_left(usize::from(repeat_count > 0));

@@ -3,8 +3,10 @@
 use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, future::join_all};
 use kiroa_client::{ChainSubmission, Client, ClientOptions, Commit, SubmitOptions};
+use kiroa_protocol::api::BatchReference;
+use kiroa_types::{Block, limits::MAX_SLICES};
 use tokio::{
     sync::{mpsc, watch},
     time::{Instant, sleep_until, timeout_at},
@@ -28,6 +30,10 @@ pub struct LoadArguments {
     /// unordered batches, and submitted by reference.
     #[arg(long)]
     pub preload: bool,
+    /// With --preload, send the batches of a block one by one, at equal distances over this time. The
+    /// first leaves one interval before the block's submission, and the time is at most the interval.
+    #[arg(long, requires_all = ["preload", "interval"], value_parser = crate::parse_duration, value_name = "DURATION")]
+    pub preload_spread: Option<Duration>,
     /// Send whole blocks to the coordinator, as a plain gRPC caller does, and nothing to the shards.
     #[arg(long, conflicts_with = "preload")]
     pub through_coordinator: bool,
@@ -48,6 +54,7 @@ impl LoadArguments {
         Self {
             interval: None,
             preload: false,
+            preload_spread: None,
             through_coordinator: false,
             max_pending: SubmitOptions::default().max_pending_blocks,
             timeout,
@@ -103,11 +110,45 @@ async fn sleep_precisely(deadline: Instant) {
     }
 }
 
+/// Preloads the batches of `block` at equal distances over `spread`, as consensus does when it
+/// receives them. Returns `None` if one of them fails.
+async fn preload_evenly(
+    client: &Client,
+    block: &Block,
+    shards: &[u16],
+    (start, spread): (Instant, Duration),
+) -> Option<Vec<BatchReference>> {
+    let batch_count = block.iter_batches().len();
+    if shards.is_empty() || batch_count > MAX_SLICES {
+        return None;
+    }
+    let shards = client.assign_batch_shards(block, shards);
+    let preload_batch = async |(index, batch)| {
+        sleep_until(start + spread * index as u32 / batch_count as u32).await;
+        let block = block.clone();
+        // The submission compares the references with these digests.
+        let hash = tokio::task::spawn_blocking(move || block.get_batch_digest(index));
+        let (reference, _) = tokio::join!(client.preload_batch(shards[index], batch), hash);
+        reference.ok()
+    };
+    let calls = block.iter_batches().enumerate().map(preload_batch);
+    join_all(calls).await.into_iter().collect()
+}
+
 /// Preloads the batches of `block` if they can occupy every shard, and otherwise uploads its runs.
-async fn preload_block(client: Client, mut block: ChainSubmission) -> ChainSubmission {
+/// `spread` is the time of the first batch and the duration over which they leave.
+async fn preload_block(
+    client: Client,
+    mut block: ChainSubmission,
+    spread: Option<(Instant, Duration)>,
+) -> ChainSubmission {
     let (content, shards) = (block.submission.block.clone(), client.list_upload_shards());
-    if content.iter_batches().len() >= shards.len() {
-        block.submission = client.preload_block(content, &shards).await;
+    match spread {
+        _ if content.iter_batches().len() < shards.len() => {}
+        Some(spread) => {
+            block.submission.references = preload_evenly(&client, &content, &shards, spread).await;
+        }
+        None => block.submission = client.preload_block(content, &shards).await,
     }
     if block.submission.references.is_none() {
         client.upload_block(&block.submission.block).await;
@@ -135,10 +176,11 @@ async fn schedule_blocks(
     schedule: mpsc::UnboundedSender<ScheduledBlock>,
     commit_count: watch::Receiver<usize>,
 ) -> Result<()> {
-    let lead = arguments
-        .interval
-        .filter(|_| arguments.preload)
-        .map_or(Duration::ZERO, |interval| interval * 2 / 3);
+    let lead = match (arguments.interval, arguments.preload_spread) {
+        (Some(interval), Some(_)) => interval,
+        (Some(interval), None) if arguments.preload => interval * 2 / 3,
+        _ => Duration::ZERO,
+    };
     let mut next_time = None;
     let prepared = blocks.enumerate().map(|(index, block)| {
         let scheduled_at = arguments.interval.map(|interval| {
@@ -154,10 +196,16 @@ async fn schedule_blocks(
                 true => {
                     let block = block?;
                     let task = async move {
-                        if let Some(time) = scheduled_at {
-                            wait_for_commits(commit_count, index, time - lead).await;
+                        let start = scheduled_at.map(|time| time - lead);
+                        let spread = arguments.preload_spread.map(|it| it.min(lead));
+                        match (start, spread) {
+                            (Some(start), Some(_)) => sleep_until(start).await,
+                            (Some(start), None) => {
+                                wait_for_commits(commit_count, index, start).await
+                            }
+                            (None, _) => {}
                         }
-                        preload_block(client, block).await
+                        preload_block(client, block, start.zip(spread)).await
                     };
                     tokio::spawn(task).await?
                 }

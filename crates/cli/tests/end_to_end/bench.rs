@@ -194,6 +194,18 @@ fn bench_continues_a_running_cluster_only_with_the_same_workload() {
 }
 
 #[test]
+fn bench_submits_evenly_preloaded_batches_by_reference() {
+    let directory = TempDir::new().unwrap();
+    let mut fixture = create_generated_cluster(directory.path());
+    fixture.start_all_nodes();
+    let arguments = "bench --json --blocks 3 --transactions 50 --interval 100ms --preload";
+    let mut command = fixture.create_command(arguments);
+    let report = parse_lines(&run_successfully(command.arg("--preload-spread=100ms"))).remove(0);
+    assert_eq!(report["verified_block_count"], 3);
+    assert_eq!(report["preloaded_block_count"], 3);
+}
+
+#[test]
 fn interrupting_bench_leaves_no_process_and_no_file() {
     let directory = TempDir::new().unwrap();
     assert_interrupt_ends_nodes(
