@@ -294,6 +294,9 @@ impl Coordinator {
                 }
                 self.health.record_status(id, status, &self.replicas)
             }
+            (NodeId::Shard(id), Message::ForecastRequest) if self.led_epoch.is_some() => {
+                self.pipeline.add_forecast_subscriber(id, outbox)
+            }
             (NodeId::Shard(id), Message::PathProbe(probe)) => self
                 .health
                 .detector_mut()

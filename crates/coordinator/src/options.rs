@@ -31,6 +31,9 @@ pub struct CoordinatorOptions {
     /// later blocks as they look back, so at a fixed depth a backlog never drains. The simulator
     /// lowers it for its short backlogs.
     pub backlog_per_lookback_block: usize,
+    /// While shards prepare batches, this many chains share a fingerprint seed. It is no node setting;
+    /// the simulator lowers it for its short runs.
+    pub chains_per_seed: usize,
     /// A block is spread over fewer shards if its slices would be smaller than this.
     pub min_slice_transactions: usize,
     /// A block whose runs would be larger gives each shard several runs.
@@ -63,6 +66,7 @@ impl Default for CoordinatorOptions {
             overlap: Overlap::Lookback,
             lookback_depth: 32,
             backlog_per_lookback_block: 3,
+            chains_per_seed: 64,
             min_slice_transactions: 256,
             max_run_bytes: 1 << 20,
             is_forwarding_enabled: true,

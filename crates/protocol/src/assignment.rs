@@ -74,8 +74,22 @@ pub struct Backup {
 pub struct ChainAssignment {
     /// The sequence of the chain's first attempt.
     pub id: u64,
-    /// Seeds the fingerprints. Senders of transactions cannot predict it.
+    /// Seeds the fingerprints. Senders of transactions cannot predict it. Several chains may share it.
     pub seed: Hash,
     /// Index of the shard that hosts the serial executor.
+    pub executor: u16,
+}
+
+/// What the leader expects of its next chain, so that shards can prepare batches for it. It binds
+/// nobody: work that was done with another seed or executor than the assignment's is not used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainForecast {
+    /// The leader's epoch.
+    pub epoch: u64,
+    /// Increases with each change within the epoch.
+    pub revision: u64,
+    /// The expected [`ChainAssignment::seed`].
+    pub seed: Hash,
+    /// The expected [`ChainAssignment::executor`].
     pub executor: u16,
 }

@@ -134,6 +134,10 @@ pub enum Message {
         /// The sender's commit watermark.
         committed_height: u64,
     },
+    /// Shard to its leader, from protocol 7 on: it has preloaded batches, but no forecast of the epoch.
+    ForecastRequest,
+    /// Leader to a shard that has sent a [`Message::ForecastRequest`], on each change and periodically.
+    ChainForecast(crate::ChainForecast),
 }
 
 impl From<Envelope> for Message {
@@ -164,7 +168,7 @@ impl Message {
                 phase: Phase::Lead(leadership),
                 ..
             }) if leadership.live_attempts.attempts.is_empty() => false,
-            Self::DiskProgress => false,
+            Self::DiskProgress | Self::ForecastRequest | Self::ChainForecast(_) => false,
             _ => !self.is_poll(),
         }
     }

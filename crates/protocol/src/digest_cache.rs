@@ -66,6 +66,11 @@ impl<T> DigestCache<T> {
         Some(&mut self.entries.get_mut(digest)?.value)
     }
 
+    /// Iterates over the digests and values, oldest first.
+    pub fn iter_values(&self) -> impl DoubleEndedIterator<Item = (Hash, &T)> {
+        (self.digests.values()).map(|digest| (*digest, &self.entries[digest].value))
+    }
+
     /// Removes and returns the value of `digest`.
     pub fn take_value(&mut self, digest: &Hash) -> Option<T> {
         let entry = self.entries.remove(digest)?;

@@ -26,7 +26,9 @@ mod timing;
 mod trace;
 mod voter_answer;
 
-pub use assignment::{Assignment, Backup, ChainAssignment, SERIAL_SLICE, SlicePlacement};
+pub use assignment::{
+    Assignment, Backup, ChainAssignment, ChainForecast, SERIAL_SLICE, SlicePlacement,
+};
 pub use backlog::Backlogs;
 pub use control::{
     AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,

@@ -114,6 +114,8 @@ impl Message {
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }
             | Self::StoreKeys(_)
+            | Self::ForecastRequest
+            | Self::ChainForecast(_)
             | Self::CatchUp(_)
             | Self::KeySubscription { .. }
             | Self::OpenKeys { .. }

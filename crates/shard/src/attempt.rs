@@ -8,9 +8,9 @@ use std::{
 use bytes::Bytes;
 use kiroa_planner::TaskId;
 use kiroa_protocol::{
-    Body, Envelope, JobClass, LiveAttempt, Message, Outbox, OutputPart, PackedContribution,
-    PartitionReplicas, ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure, SliceProgress, Stage, Tag,
-    Timestamp, get_epoch_owner,
+    Body, ChainForecast, Envelope, JobClass, LiveAttempt, Message, Outbox, OutputPart,
+    PackedContribution, PartitionReplicas, ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure,
+    SliceProgress, Stage, Tag, Timestamp, get_epoch_owner,
 };
 use kiroa_types::{Hash, KeyList, NodeId, Topology, ValueList};
 
@@ -36,6 +36,8 @@ pub(crate) struct Environment {
     pub(crate) unreachable: BTreeSet<NodeId>,
     /// The replicas whose records are on disk.
     pub(crate) key_subscribers: BTreeSet<NodeId>,
+    /// The newest one of the fence's epoch.
+    pub(crate) forecast: Option<ChainForecast>,
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) verification_meter: VerificationMeter,
     pub(crate) counters: Counters,

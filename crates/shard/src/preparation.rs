@@ -25,7 +25,7 @@ pub(crate) struct StoredKeys {
 
 /// The result of preparing a batch.
 pub(crate) struct PreparedBatch {
-    pub(crate) declaration: UnorderedDeclaration,
+    pub(crate) declaration: Arc<UnorderedDeclaration>,
     /// By partition; `None` if the keys are too few to be worth a message.
     pub(crate) stored_keys: Vec<Option<StoredKeys>>,
 }
@@ -78,7 +78,7 @@ fn prepare_batch(
     let lists = declaration.list_keys(partitioning).into_iter();
     Some(PreparedBatch {
         stored_keys: lists.map(describe_keys).collect(),
-        declaration,
+        declaration: Arc::new(declaration),
     })
 }
 
@@ -159,6 +159,14 @@ impl Preparations {
         {
             self.cache.take_value(&dropped);
         }
+    }
+
+    /// Iterates over the finished preparations and their digests, newest first.
+    pub(crate) fn iter_batches(&self) -> impl Iterator<Item = (Hash, &PreparedBatch)> {
+        (self.cache.iter_values().rev()).filter_map(|(digest, preparation)| match preparation {
+            Preparation::Finished(batch) => Some((digest, &**batch)),
+            Preparation::Queued { .. } => None,
+        })
     }
 
     pub(crate) fn has_unsent_keys(&self) -> bool {

@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
-    Admitted, Backlogs, Body, Build, Envelope, Fence, Input, LiveAttempt, LiveAttempts, Machine,
-    Message, Metrics, Outbox, PartitionReplicas, RulesClaim, RulesFence, SERIAL_SLICE, ShardStatus,
-    SliceFailure, SliceProgress, SliceReport, Timestamp, get_epoch_owner,
+    Admitted, Backlogs, Body, Build, ChainForecast, Envelope, Fence, Input, LiveAttempt,
+    LiveAttempts, Machine, Message, Metrics, Outbox, PartitionReplicas, RulesClaim, RulesFence,
+    SERIAL_SLICE, ShardStatus, SliceFailure, SliceProgress, SliceReport, Timestamp,
+    get_epoch_owner,
 };
 use kiroa_types::{
     BuildId, ClusterMembers, NodeId, ParsedRun, Partitioning, Runtime, StateVersion, Topology,
@@ -68,6 +69,7 @@ impl Shard {
                 topology,
                 unreachable: BTreeSet::new(),
                 key_subscribers: BTreeSet::new(),
+                forecast: None,
                 hedge_policy: HedgePolicy::new(&options),
                 verification_meter: Default::default(),
                 counters: Counters::default(),
@@ -100,6 +102,10 @@ impl Shard {
                 if is_status_requested || is_new_epoch {
                     self.send_status(now, from, outbox);
                 }
+                self.request_forecast(outbox);
+            }
+            Message::ChainForecast(forecast) if from == get_epoch_owner(forecast.epoch) => {
+                self.handle_forecast(forecast)
             }
             Message::ChainRules {
                 rules,
@@ -148,6 +154,26 @@ impl Shard {
         }
     }
 
+    /// Subscribes to the leader's forecasts, if a batch needs one.
+    fn request_forecast(&self, outbox: &mut Outbox<Self>) {
+        if self.environment.forecast.is_none()
+            && !self.environment.partitions.is_empty()
+            && self.intake.preparations.iter_batches().next().is_some()
+            && outbox.get_protocol_version() >= 7
+        {
+            let leader = get_epoch_owner(self.fence.live_attempts().epoch);
+            outbox.send_message(leader, Message::ForecastRequest);
+        }
+    }
+
+    fn handle_forecast(&mut self, forecast: ChainForecast) {
+        if forecast.epoch == self.fence.live_attempts().epoch
+            && (self.environment.forecast).is_none_or(|it| it.revision < forecast.revision)
+        {
+            self.environment.forecast = Some(forecast);
+        }
+    }
+
     /// Stores `run`, and starts the slices that wait for it.
     fn handle_run(
         &mut self,
@@ -191,6 +217,8 @@ impl Shard {
         let Some(released) = self.fence.install_live_attempts(live_attempts) else {
             return;
         };
+        let epoch = self.fence.live_attempts().epoch;
+        self.environment.forecast.take_if(|it| it.epoch != epoch);
         if *self.environment.partitions != *partitions {
             let partitioning = Partitioning::new(partitions.len()).expect("the layout is valid");
             self.environment.topology.partitioning = partitioning;
@@ -304,7 +332,8 @@ impl Shard {
                 self.visit_attempts(now, outbox, Attempt::advance_slices);
             }
             Completion::Prepared(completion) => {
-                self.intake.preparations.handle_completion(completion)
+                self.intake.preparations.handle_completion(completion);
+                self.request_forecast(outbox);
             }
             Completion::Run(completion) => {
                 let response = (self.intake.finish_parsing(completion))

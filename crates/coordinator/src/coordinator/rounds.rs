@@ -137,6 +137,7 @@ impl Coordinator {
                     .as_ref()
                     .is_some_and(|it| !it.is_shard_current(shard));
             self.send_shard_heartbeat(shard, needs_status, outbox);
+            self.pipeline.repeat_forecast(shard, outbox);
         }
     }
 

@@ -16,6 +16,7 @@ use kiroa_types::{AttemptId, BuildId, Hash, NodeId, SessionId, StateVersion};
 use super::{
     attempt::Attempt,
     chain::{Chain, Plans},
+    forecast::Forecaster,
     sessions::{Session, Sessions},
 };
 use crate::{Completion, Coordinator, CoordinatorOptions, health::Selection, replicas::Replicas};
@@ -54,8 +55,7 @@ pub(super) struct Attempts {
     fence: Fence<()>,
     epoch: u64,
     next_sequence: u64,
-    /// Unknown outside this process, so senders cannot search for colliding fingerprints.
-    seed: Hash,
+    pub(super) forecaster: Forecaster,
     /// At most one for each session, in height order.
     live: BTreeMap<SessionId, Attempt>,
     /// The last attempt of each session that awaits another. It shows where the runs are.
@@ -79,7 +79,7 @@ impl Attempts {
         *self = Self {
             fence: std::mem::take(&mut self.fence),
             epoch,
-            seed: Hash::digest_parts(&[&incarnation.to_le_bytes(), &epoch.to_le_bytes()]),
+            forecaster: Forecaster::new(epoch, incarnation),
             retry_count: self.retry_count,
             relocated_count: self.relocated_count,
             ..Self::default()
@@ -162,7 +162,13 @@ impl Attempts {
     ///
     /// The plans of a chain wait for the summaries of its later blocks. So a manifest whose last
     /// attempt lacked a summary starts a new chain: its sender may never supply the run.
-    fn join_chain(&mut self, session: &Session, selection: &Selection, executor: u16) -> u64 {
+    fn join_chain(
+        &mut self,
+        session: &Session,
+        selection: &Selection,
+        executor: u16,
+        options: &CoordinatorOptions,
+    ) -> u64 {
         let base_version = session.id().base_version;
         let is_run_missing = session.block().source == RunSource::Sender
             && (self.retired.get(&session.id()))
@@ -181,7 +187,7 @@ impl Attempts {
             return chain.assignment().id;
         }
         let id = self.next_sequence;
-        let seed = Hash::digest_parts(&[&self.seed.0, &id.to_le_bytes()]);
+        let seed = self.forecaster.take_seed(options.chains_per_seed);
         let chain = Chain::new(ChainAssignment { id, seed, executor }, base_version);
         self.chains.insert(id, chain);
         id
@@ -198,7 +204,8 @@ impl Attempts {
         options: &CoordinatorOptions,
     ) -> &mut Attempt {
         let id = session.id();
-        let chain_id = executor.map(|executor| self.join_chain(session, selection, executor));
+        let chain_id =
+            executor.map(|executor| self.join_chain(session, selection, executor, options));
         let chain = chain_id.and_then(|id| self.chains.get_mut(&id));
         assignment.chain = chain.as_ref().map(|chain| chain.assignment());
         let read_version = (chain.as_ref())
@@ -495,19 +502,19 @@ impl Attempts {
 }
 
 /// Digests everything that, with the session, determines an attempt's messages. Placement is not
-/// part of it, so a backup's messages equal those of the first host. A chain's seed identifies the
-/// attempts of the ancestors, since none of them is ever replaced within the chain.
+/// part of it, so a backup's messages equal those of the first host. A chain's identifier determines
+/// the attempts of the ancestors, since none of them is ever replaced within the chain.
 fn compute_plan_hash(live: &LiveAttempt, assignment: &Assignment, max_hops: u8) -> Hash {
     let runs: Vec<_> = (assignment.placements.iter())
         .map(|it| (it.run_digest, it.is_whole_batch, it.transaction_count))
         .collect();
-    let seed = assignment.chain.map(|chain| chain.seed);
+    let chain = assignment.chain.map(|chain| (chain.id, chain.seed));
     let plan = (
         runs,
         live.build,
         live.rules_version,
         live.read_version,
-        seed,
+        chain,
         max_hops,
     );
     Hash::digest(&postcard::to_stdvec(&plan).expect("serializing integers cannot fail"))

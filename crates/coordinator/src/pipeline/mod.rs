@@ -5,6 +5,7 @@ mod attempts;
 mod bottlenecks;
 mod capacity;
 mod chain;
+mod forecast;
 mod monitor;
 mod placement;
 mod poll;
@@ -163,6 +164,15 @@ impl Pipeline {
     /// Returns the shards that the next heartbeat round must ask for their status.
     pub(crate) fn take_polled_shards(&mut self) -> BTreeSet<u16> {
         self.recovery.take_polled_shards()
+    }
+
+    pub(crate) fn add_forecast_subscriber(&mut self, shard: u16, outbox: &mut Outbox<Coordinator>) {
+        self.attempts.forecaster.add_subscriber(shard, outbox);
+    }
+
+    /// Repeats the last forecast, which a restarted or disconnected `shard` lacks.
+    pub(crate) fn repeat_forecast(&self, shard: u16, outbox: &mut Outbox<Coordinator>) {
+        self.attempts.forecaster.repeat_forecast(shard, outbox);
     }
 
     pub(crate) fn record_disk_progress(&mut self, now: Timestamp) {
@@ -487,6 +497,9 @@ impl Pipeline {
             requests.collect(),
             &self.options,
         );
+        if let Some(executor) = self.placer.select_executor(&selection, &self.options) {
+            (self.attempts.forecaster).announce_forecast(executor, context.outbox);
+        }
     }
 
     /// Changes the runs of each block that awaits a retry, if its last attempt tried the present

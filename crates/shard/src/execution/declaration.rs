@@ -18,6 +18,7 @@ pub(super) type Declaration = (DeclaredTransactions, ReadLayout, Vec<KeyList>);
 
 /// All that a slice derives from its transactions without knowing their block. Keys that depend on
 /// the block are *placeholders*; see [`Runtime::declare_unordered_accesses`].
+#[derive(Clone)]
 pub struct UnorderedDeclaration {
     sets: AccessSets,
     layout: ReadLayout,

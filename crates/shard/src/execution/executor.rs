@@ -116,7 +116,7 @@ pub enum ExecutionError {
 
 /// How far a slice has come.
 enum Phase {
-    Created(Option<Box<UnorderedDeclaration>>),
+    Created(Option<Arc<UnorderedDeclaration>>),
     /// The summary is sent. Only a slice of a chain has classes.
     Declared(Option<SliceClasses>),
     Components(ComponentSlice),
@@ -179,10 +179,10 @@ impl SliceExecutor {
 
     /// Lets a new executor start from the `declaration` of its transactions. That changes no result.
     #[must_use]
-    pub fn with_declaration(self, declaration: Option<UnorderedDeclaration>) -> Self {
+    pub fn with_declaration(self, declaration: Option<Arc<UnorderedDeclaration>>) -> Self {
         assert!(matches!(self.phase, Phase::Created(_)));
         Self {
-            phase: Phase::Created(declaration.map(Box::new)),
+            phase: Phase::Created(declaration),
             ..self
         }
     }
@@ -312,11 +312,12 @@ impl SliceExecutor {
 
     fn summarize_accesses(
         &mut self,
-        unordered: Option<Box<UnorderedDeclaration>>,
+        unordered: Option<Arc<UnorderedDeclaration>>,
         progress: &mut Progress,
     ) -> Phase {
         let context = &self.context;
-        let bound = unordered.and_then(|it| it.bind_to_block(context, self.transactions.clone()));
+        let bound = (unordered.map(Arc::unwrap_or_clone))
+            .and_then(|it| it.bind_to_block(context, self.transactions.clone()));
         let Some((declared, layout, reads)) = bound.or_else(|| self.declare_accesses()) else {
             progress.summary = Some(encode_oversized_summary());
             return Phase::Finished;

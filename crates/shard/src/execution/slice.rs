@@ -66,6 +66,7 @@ impl DeclaredTransactions {
 
 /// A slice's distinct keys, and the position of their base values in the concatenation of its read
 /// replies.
+#[derive(Clone)]
 pub(super) struct ReadLayout {
     /// Every key of the slice. A slice of a chain waits long for its program, so the hash table
     /// that found them is not kept.

@@ -33,7 +33,10 @@ fn trace_slice(
     declaration: Option<UnorderedDeclaration>,
 ) -> Vec<Progress> {
     let mut pipeline = Pipeline::new(Arc::new(Ledger), block, 1, FINGERPRINT_BITS, is_chained);
-    let mut executor = pipeline.executors.remove(0).with_declaration(declaration);
+    let mut executor = pipeline
+        .executors
+        .remove(0)
+        .with_declaration(declaration.map(Arc::new));
     let mut trace = vec![executor.run_steps().unwrap()];
     pipeline.route_progress(0, trace[0].clone(), reference);
     let mut planner = ChainPlanner::new();
@@ -94,7 +97,7 @@ fn slice_uses_its_declaration_and_its_key_lists_start_with_its_reads() {
     let mut executor = pipeline
         .executors
         .remove(0)
-        .with_declaration(Some(declaration));
+        .with_declaration(Some(Arc::new(declaration)));
     let reads = executor.run_steps().unwrap().reads;
     assert_eq!(reads.len(), 4);
     for (list, read) in lists.iter().zip(&reads) {

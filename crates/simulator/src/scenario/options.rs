@@ -26,6 +26,7 @@ impl Default for NodeOptions {
         Self {
             coordinator: CoordinatorOptions {
                 min_slice_transactions: 1,
+                chains_per_seed: 5,
                 probe_bytes: 1 << 10,
                 backup_burst_bytes: 80 << 10,
                 ..CoordinatorOptions::default()

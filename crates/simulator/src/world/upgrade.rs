@@ -11,6 +11,8 @@ fn needs_protocol_7(message: &Message) -> bool {
     match message {
         Message::DiskProgress
         | Message::ChainRules { .. }
+        | Message::ForecastRequest
+        | Message::ChainForecast(_)
         | Message::Divergence(_)
         | Message::DivergentStatus(..) => true,
         Message::Session(envelope) => match envelope.inspect_content().1 {
