@@ -27,6 +27,7 @@ use crate::{
     causes::Causes,
     connection::{NodeStream, TransferMeter},
     directory::Directory,
+    jobs::JobQueue,
     leader::Leader,
     preload::INITIAL_PRELOAD_LATENCY,
     sender::{Sender, SenderHandle},
@@ -116,6 +117,10 @@ pub(crate) struct Shared {
     pub(crate) is_submitting: AtomicBool,
     /// The latency of `PreloadBatch`, divided by one more than the MiB of the batch.
     pub(crate) preload_latency: Mutex<LatencyEstimator>,
+    /// For the blocks that are submitted, on all cores.
+    pub(crate) block_jobs: JobQueue,
+    /// For unordered batches, on half of the cores, so that a thread with a result finds an idle one.
+    pub(crate) preload_jobs: JobQueue,
     cluster: Cluster,
     interceptor: HistoryInterceptor,
     pub(crate) directory: Arc<Directory>,
@@ -149,6 +154,8 @@ impl Client {
             causes: Mutex::default(),
             is_submitting: AtomicBool::new(false),
             preload_latency: Mutex::new(LatencyEstimator::new(INITIAL_PRELOAD_LATENCY)),
+            block_jobs: JobQueue::with_core_divisor(1),
+            preload_jobs: JobQueue::with_core_divisor(2),
             cluster,
             interceptor: HistoryInterceptor::new(history_id),
             directory: directory.into(),

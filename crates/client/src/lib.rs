@@ -27,6 +27,7 @@ mod directory;
 mod discovery;
 mod error;
 mod feed;
+mod jobs;
 mod leader;
 mod nodes;
 mod preload;

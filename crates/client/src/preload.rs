@@ -9,7 +9,9 @@ use kiroa_protocol::api::{ApiError, BatchReference};
 use kiroa_types::{Block, Hash, NodeId, limits::MAX_SLICES};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Client, ClientError, client::Connection, nodes::call_node, task::run_in_task};
+use crate::{
+    Client, ClientError, client::Connection, jobs::JobQueue, nodes::call_node, task::start_task,
+};
 
 /// The assumed latency of a batch for each MiB, until calls have measured it.
 pub(crate) const INITIAL_PRELOAD_LATENCY: Duration = Duration::from_millis(20);
@@ -43,7 +45,7 @@ impl Submission {
     }
 
     /// Fails if `references` would commit other content than `block`.
-    pub(crate) async fn check_references(&self) -> Result<(), ApiError> {
+    pub(crate) async fn check_references(&self, jobs: &JobQueue) -> Result<(), ApiError> {
         let Some(references) = &self.references else {
             return Ok(());
         };
@@ -55,7 +57,7 @@ impl Submission {
                 references.len()
             )));
         }
-        let digests = compute_batch_digests(&self.block).await;
+        let digests = compute_batch_digests(&self.block, jobs).await;
         match (digests.iter().zip(references)).position(|(digest, it)| *digest != it.digest) {
             Some(index) => Err(ApiError::InvalidRequest(format!(
                 "reference {index} of height {height} does not have the digest of batch {index}"
@@ -72,13 +74,18 @@ impl Submission {
     }
 }
 
-/// Hashes the batches of `block` on all worker threads. The block retains the digests.
-async fn compute_batch_digests(block: &Block) -> Vec<Hash> {
-    let hash_batch = |index| {
+/// Hashes those batches of `block` whose digests it lacks. The block retains them.
+async fn compute_batch_digests(block: &Block, jobs: &JobQueue) -> Vec<Hash> {
+    let hash_batch = |(index, batch): (usize, Bytes)| {
+        let byte_count = if block.has_batch_digest(index) {
+            0
+        } else {
+            batch.len()
+        };
         let block = block.clone();
-        run_in_task(async move { block.get_batch_digest(index) })
+        jobs.run_job(byte_count, move || block.get_batch_digest(index))
     };
-    join_all((0..block.iter_batches().len()).map(hash_batch)).await
+    join_all(block.iter_batches().enumerate().map(hash_batch)).await
 }
 
 /// Returns whether `cause` says that the shards cannot get a block's transactions.
@@ -97,15 +104,20 @@ pub(crate) fn switch_to_whole(content: &mut proto::Block, submission: &Submissio
 
 impl Client {
     /// Returns the request that gives `batch` to `shard`.
-    fn create_preload_request(&self, shard: u16, batch: Bytes) -> proto::PreloadBatchRequest {
+    async fn create_preload_request(&self, shard: u16, batch: Bytes) -> proto::PreloadBatchRequest {
         let mut request = proto::PreloadBatchRequest {
             batch,
             uncompressed_bytes: 0,
         };
-        if self.is_remote(NodeId::Shard(shard)) {
-            request.compress_batch();
+        if !self.is_remote(NodeId::Shard(shard)) {
+            return request;
         }
-        request
+        let byte_count = request.batch.len();
+        let compress = move || {
+            request.compress_batch();
+            request
+        };
+        self.shared.preload_jobs.run_job(byte_count, compress).await
     }
 
     async fn send_batch(
@@ -135,7 +147,7 @@ impl Client {
         shard: u16,
         batch: Bytes,
     ) -> Result<BatchReference, ClientError> {
-        let request = self.create_preload_request(shard, batch);
+        let request = self.create_preload_request(shard, batch).await;
         let estimator = &self.shared.preload_latency;
         let load = 1.0 + request.batch.len() as f64 / f64::from(1 << 20);
         let delay = estimator.lock().compute_upper_bound().mul_f64(load);
@@ -180,40 +192,51 @@ impl Client {
         if shards.is_empty() || !(1..=MAX_SLICES).contains(&batches.len()) {
             return block.into();
         }
-        let (height, started_at) = (block.context().height, Instant::now());
-        let start_call = |index: usize, shard, connection_index| {
-            let (client, batch) = (self.clone(), batches[index].clone());
-            run_in_task(async move {
-                let request = client.create_preload_request(shard, batch);
-                (
-                    index,
-                    client.send_batch(shard, connection_index, request).await,
-                )
+        let height = block.context().height;
+        let start_call = |index: usize, shard, connection_index, request| {
+            let (client, sent_at) = (self.clone(), Instant::now());
+            start_task(async move {
+                let result = client.send_batch(shard, connection_index, request).await;
+                (index, result, sent_at.elapsed())
             })
         };
         let first_shards = self.assign_batch_shards(&block, shards);
-        let calls = (0..batches.len()).map(|index| start_call(index, first_shards[index], 0));
-        let mut calls = FuturesUnordered::from_iter(calls);
+        let mut calls = FuturesUnordered::new();
+        let send_first_call = async |index: usize| {
+            let (shard, batch) = (first_shards[index], batches[index].clone());
+            let request = self.create_preload_request(shard, batch).await;
+            calls.push(start_call(index, shard, 0, request.clone()));
+            request
+        };
+        let requests = join_all((0..batches.len()).map(send_first_call)).await;
+        let last_sent_at = Instant::now();
+        // The submission needs these for its check, which would otherwise delay the ordered block.
+        let hashing = start_task({
+            let (block, jobs) = (block.clone(), self.shared.preload_jobs.clone());
+            async move { compute_batch_digests(&block, &jobs).await }
+        });
         let mut references = vec![None; batches.len()];
         // The evidence against a call is that others have ended. A slow link of this client delays
         // them all, and copies would only compete with them.
         let (mut prompt_shards, mut usual_time, mut repeat_count) = (VecDeque::new(), None, 0);
+        let mut max_latency = MIN_REPEAT_DELAY;
         while references.contains(&None) {
             let result = match usual_time.filter(|_| repeat_count < MAX_REPEAT_COUNT) {
                 Some(time) => {
-                    let deadline = started_at + time * (2 + repeat_count);
+                    let deadline = last_sent_at + time * (2 + repeat_count);
                     timeout_at(deadline, calls.next()).await.unwrap_or(None)
                 }
                 None => calls.next().await,
             };
             match result {
-                Some((index, Ok(reference))) => {
+                Some((index, Ok(reference), latency)) => {
                     prompt_shards.push_back(references[index].get_or_insert(reference).shard);
+                    max_latency = max_latency.max(latency);
                     if 2 * prompt_shards.len() >= batches.len() {
-                        usual_time.get_or_insert(started_at.elapsed().max(MIN_REPEAT_DELAY));
+                        usual_time.get_or_insert(max_latency);
                     }
                 }
-                Some((index, Err(cause))) => {
+                Some((index, Err(cause), _)) => {
                     tracing::debug!(height, index, %cause, "preloading a batch failed")
                 }
                 None if repeat_count == MAX_REPEAT_COUNT || prompt_shards.is_empty() => break,
@@ -231,14 +254,13 @@ impl Client {
                             ?usual_time,
                             "repeating a late batch"
                         );
-                        calls.push(start_call(index, shard, 1));
+                        calls.push(start_call(index, shard, 1, requests[index].clone()));
                     }
                     repeat_count += 1;
                 }
             }
         }
-        // The submission needs these for its check, which would otherwise delay the ordered block.
-        compute_batch_digests(&block).await;
+        hashing.await;
         let references = references.into_iter().collect();
         Submission { block, references }
     }

@@ -161,6 +161,20 @@ impl Sender {
         }
     }
 
+    /// Runs `job` on `byte_count` bytes of the block at `height`. It needs another thread, which
+    /// costs 0.3 ms, only if the result of a lower height can arrive meanwhile.
+    async fn run_job<T: Send + 'static>(
+        &self,
+        height: u64,
+        byte_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match height.saturating_sub(1) > self.client.get_acknowledged_height() {
+            true => self.client.shared.block_jobs.run_job(byte_count, job).await,
+            false => job(),
+        }
+    }
+
     /// Waits until few enough bytes are unacknowledged that another block would not only queue.
     pub(crate) async fn wait_for_capacity(&self) {
         self.wait_until(|state| state.tracker.has_capacity()).await
@@ -237,8 +251,10 @@ impl Sender {
         let mut manifest = Vec::new();
         let mut hash_runs = async |range: Range<usize>| {
             let describe_run = |index: usize| {
-                let (run, shard) = (runs[index].clone(), shards[index]);
-                tokio::spawn(async move { ManifestRun::describe(&run, Some(shard)) })
+                let (sender, run, shard) = (self.clone(), runs[index].clone(), shards[index]);
+                let byte_count = run.count_bytes();
+                let describe = move || ManifestRun::describe(&run, Some(shard));
+                tokio::spawn(async move { sender.run_job(height, byte_count, describe).await })
             };
             for entry in try_join_all(range.clone().map(describe_run)).await.ok()? {
                 manifest.push(entry.ok()?);

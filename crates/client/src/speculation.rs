@@ -39,7 +39,7 @@ impl Client {
         parent_lineage: Option<Hash>,
     ) -> Result<BlockResult, ClientError> {
         let submission = submission.into();
-        submission.check_references().await?;
+        submission.check_references(&self.shared.block_jobs).await?;
         let mut content = self.prepare_block(&submission).await;
         loop {
             let request = &proto::SpeculateRequest {

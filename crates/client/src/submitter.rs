@@ -260,7 +260,9 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             submission,
             mut parent_lineage,
         } = input.into();
-        submission.check_references().await?;
+        submission
+            .check_references(&self.client.shared.block_jobs)
+            .await?;
         let height = submission.get_height();
         if self.options.is_interleaved && parent_lineage.is_none() {
             return Err(ApiError::InvalidRequest(format!(

@@ -294,6 +294,11 @@ impl Block {
         compute_block_hash(&self.context, &digests)
     }
 
+    /// Returns whether [`Self::get_batch_digest`] has hashed batch `index`, which must exist.
+    pub fn has_batch_digest(&self, index: usize) -> bool {
+        self.batch_digests[index].get().is_some()
+    }
+
     /// Returns the digest of batch `index`, which must exist. Only the first call hashes the batch.
     pub fn get_batch_digest(&self, index: usize) -> Hash {
         let hash_batch = || Hash::digest(&self.bytes[self.batches[index].clone()]);

@@ -152,7 +152,11 @@ impl Sender {
         let mut request = proto::UploadRunRequest::from(queued.run);
         // The client's link bounds the time of an upload, unless the shards are on this machine.
         if self.client.is_remote(NodeId::Shard(upload.shard())) {
-            request.compress_content();
+            let compress = move || {
+                request.compress_content();
+                request
+            };
+            request = (self.run_job(height, upload.byte_count(), compress)).await;
         }
         let is_acknowledged =
             upload.is_direct() && self.try_directly(&mut upload, digest, &request).await;
