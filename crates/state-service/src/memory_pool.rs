@@ -19,6 +19,8 @@ pub enum Consumer {
     Outputs,
     /// The keys and buckets that a paged store opens ahead of their block.
     OpenKeys,
+    /// The records and sibling hashes that a resident store keeps for preloaded batches.
+    PreparedKeys,
     /// The records from peers, and their replay.
     Records,
     /// The staged versions above the watermark.
@@ -31,10 +33,11 @@ pub enum Consumer {
     FeedCache,
 }
 
-const CONSUMER_NAMES: [(Consumer, &str); 8] = [
+const CONSUMER_NAMES: [(Consumer, &str); 9] = [
     (Consumer::Contributions, "contributions"),
     (Consumer::Outputs, "outputs"),
     (Consumer::OpenKeys, "open_keys"),
+    (Consumer::PreparedKeys, "prepared_keys"),
     (Consumer::Records, "records"),
     (Consumer::Versions, "versions"),
     (Consumer::StoreExcess, "store_excess"),

@@ -295,6 +295,9 @@ impl Replica {
                     // The batch has no height yet, so it yields to every block and delays none.
                     state.open_buckets(u64::MAX, OpenInput::from_keys(keys));
                 }
+                if let Some(state) = self.slot.get_loaded_mut() {
+                    state.prepare_keys(&keys);
+                }
                 self.intake.store_keys(keys)
             }
             (NodeId::State { .. }, Message::OpenBuckets { height, buckets }) => {

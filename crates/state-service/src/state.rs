@@ -8,7 +8,7 @@ use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
 use kiroa_trie::{EarlyUpdates, Store, StoreError};
-use kiroa_types::{Header, SessionId, StateVersion, SubtreeRoot};
+use kiroa_types::{Header, KeyList, SessionId, StateVersion, SubtreeRoot};
 
 use crate::{
     attempts::Attempts,
@@ -26,6 +26,7 @@ use crate::{
     memory_pool::{Consumer, MemoryPool},
     opening::{OpenInput, OpenJob, OpenResult, Opening},
     options::ReplicaOptions,
+    preparation::Preparation,
     replay::{
         ReplayedBlocks, estimate_replay_bytes, is_replay_due, iter_replayable, replay_blocks,
     },
@@ -38,6 +39,7 @@ use crate::{
 /// The result of a job of one [`LoadedState`].
 pub(crate) enum StateEvent {
     Opened(OpenResult),
+    Prepared,
     Staged(Result<Vec<StagingResult>>),
     Hashed(HashingResult),
     HashedEarly,
@@ -80,6 +82,7 @@ pub(crate) struct LoadedState {
     collected: CollectedOutputs,
     fetched: FetchedRecords,
     opening: Opening,
+    preparation: Preparation,
     pool: MemoryPool,
     store_excess: StoreExcess,
     store_retry: StoreRetry,
@@ -129,6 +132,7 @@ impl LoadedState {
             collected: CollectedOutputs::new(pool.clone()),
             fetched: FetchedRecords::new(pool),
             opening: Opening::new(pool),
+            preparation: Preparation::new(pool),
             pool: pool.clone(),
             store_excess: StoreExcess::new(options.storage.memory_bytes, pool),
             store_retry: StoreRetry::new(),
@@ -186,6 +190,27 @@ impl LoadedState {
         });
     }
 
+    /// Queues the `keys` of a preloaded batch, whose block a resident store then hashes sooner.
+    pub(crate) fn prepare_keys(&mut self, keys: &KeyList) {
+        if self.is_resident() {
+            self.preparation.push_keys(keys);
+            self.start_preparation();
+        }
+    }
+
+    /// Under a backlog, the store is never idle, and a preparation would only cost throughput.
+    fn start_preparation(&mut self) {
+        if !self.is_store_busy()
+            && !self.is_replaying
+            && let Some(job) = self.preparation.poll_job()
+        {
+            self.run_job(JobClass::Critical, |store, _| {
+                job.run(store);
+                StateEvent::Prepared
+            });
+        }
+    }
+
     /// Returns whether the state cannot advance past a damaged segment that no peer can repair.
     pub(crate) fn needs_replacement(&self) -> bool {
         self.store_retry.has_failure() && self.maintenance.is_repair_refused()
@@ -224,6 +249,7 @@ impl LoadedState {
             Stage::Collected,
         ));
         self.collected.insert_output(output);
+        self.preparation.drop_waiting_lists();
     }
 
     /// Returns whether the store is idle and has the base of `session`. Under a backlog, hashing a
@@ -361,6 +387,7 @@ impl LoadedState {
                     self.report_progress(version, epochs, attempts);
                 }
             }
+            StateEvent::Prepared => self.preparation.finish_job(),
             StateEvent::HashedEarly => self.is_hashing_early = false,
             StateEvent::Replayed(Err(ReplicaError::Store(error))) => {
                 tracing::warn!(%error, "a fetched record does not apply; loading the disk again");
@@ -494,6 +521,7 @@ impl LoadedState {
         }
         self.drop_unusable_inputs();
         let is_store_full = self.store_excess.update_reservation(self.chain.store());
+        self.preparation.update_reservation(self.chain.store());
         let kept_height = self.chain.get_staged_height().saturating_add(1);
         (self.collected).evict_outputs(kept_height, attempts.get_committed_height());
         // While a replay is due or running, no other job may begin to stage, prune or checkpoint.
@@ -529,6 +557,9 @@ impl LoadedState {
         // A full store takes further changes only once no merge can free any of it.
         if may_use_store && is_store_full && !self.maintenance.is_merging() {
             self.start_staging(epochs, attempts);
+        }
+        if may_use_store {
+            self.start_preparation();
         }
         self.maintenance
             .start_scrubbing(deadlines, &self.storage, &self.chain);
@@ -577,8 +608,10 @@ impl LoadedState {
         if self.is_replaying || !is_due() {
             return self.is_replaying;
         }
-        let is_busy =
-            self.is_store_busy() || self.log.is_appending() || self.maintenance.is_using_store();
+        let is_busy = self.is_store_busy()
+            || self.preparation.is_running()
+            || self.log.is_appending()
+            || self.maintenance.is_using_store();
         if self.chain.iter_staged().len() == 0 && !is_busy {
             let blocks = iter_replayable(&self.chain, &self.fetched);
             let blocks: ReplayedBlocks = blocks
@@ -749,6 +782,7 @@ impl LoadedState {
         metrics.add_counter("dropped_open_keys", help, self.opening.dropped_key_count());
         let help = "Blocks whose hashing began before their output was complete.";
         metrics.add_counter("early_hashings", help, self.early_hashing_count);
+        self.preparation.collect_metrics(metrics);
         collect_store_metrics(chain.store(), &self.storage, metrics);
         let help = "Checkpoints completed since genesis or the last snapshot transfer.";
         metrics.add_counter(

@@ -11,7 +11,9 @@ use std::{
 use clap::Parser;
 use cpu_time::ProcessTime;
 use kiroa_trie::{EarlyUpdates, GroupedUpdates, Layout, Store, StoreBuilder, WriteSet};
-use kiroa_types::{Hash, Key, Partitioning, StateVersion, UpdateList, UpdateListBuilder, Value};
+use kiroa_types::{
+    Hash, Key, KeyList, Partitioning, StateVersion, UpdateList, UpdateListBuilder, Value,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rayon::prelude::*;
 
@@ -19,6 +21,7 @@ use rayon::prelude::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RETAINED_VERSIONS: usize = 64;
+const MAX_PREPARED_BYTES: usize = 256 << 20;
 const LOAD_BATCH_SIZE: usize = 8192;
 const INITIAL_COUNTER: u64 = 1 << 30;
 
@@ -66,6 +69,9 @@ struct Options {
     /// Number of those requests whose updates are hashed before the others. Needs `--unhashed 0`.
     #[arg(long, default_value_t = 0)]
     early_shards: usize,
+    /// Number of calls in which the keys of those requests are prepared before the block.
+    #[arg(long, default_value_t = 0)]
+    preparations: usize,
     /// The mean bucket size.
     #[arg(long, default_value_t = kiroa_trie::DEFAULT_RECORDS_PER_BUCKET)]
     records_per_bucket: usize,
@@ -255,6 +261,16 @@ impl Chain {
             .zip(&requests)
             .flat_map(|(store, requests)| requests.iter().map(move |request| (store, request)))
             .collect();
+        timings.measure("0 prepare", || {
+            for_each_store(stores, |index, store| {
+                let lists = requests[index]
+                    .iter()
+                    .map(|it| KeyList::from_keys(&it.keys));
+                let lists = Vec::from_iter(lists.filter(|_| options.preparations > 0));
+                (lists.chunks(options.shards.div_ceil(options.preparations.max(1))))
+                    .for_each(|lists| store.prepare_keys(lists, MAX_PREPARED_BYTES));
+            })
+        });
         let replies: Vec<_> = timings.measure("1 read", || {
             reads
                 .par_iter()

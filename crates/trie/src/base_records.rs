@@ -28,7 +28,37 @@ pub(crate) fn find_base_records<'a, 'k, T: Sync>(
     view: View<'a>,
     items: &[T],
     get_key: impl Fn(&T) -> &'k Key + Sync,
-) -> impl Iterator<Item = BaseRecord<'a>> {
+) -> Vec<BaseRecord<'a>> {
+    // A long path has no cheap test for a key's neighbors, and arises only under a backlog.
+    if view.table.prepared().is_empty() || view.path.is_filtered() {
+        return look_up_records(view, items, get_key);
+    }
+    let deltas: Vec<_> = view.list_deltas().collect();
+    let (mut records, mut misses) = (Vec::with_capacity(items.len()), Vec::new());
+    let get_item_key = |index: usize| get_key(&items[index]);
+    (view.table.prepared()).visit_values(items.len(), get_item_key, |index, value| {
+        let prefix = get_item_key(index).get_prefix();
+        let value = value.filter(|_| !deltas.iter().any(|it| it.changes.may_contain(prefix)));
+        if value.is_none() {
+            misses.push(index);
+        }
+        let value = value.unwrap_or_default();
+        let rank = (!value.is_empty()).then_some(0);
+        records.push(BaseRecord { value, rank });
+    });
+    let found = look_up_records(view, &misses, |&index| get_key(&items[index]));
+    for (&index, record) in misses.iter().zip(found) {
+        records[index] = record;
+    }
+    records
+}
+
+/// Like [`find_base_records`], without the prepared keys.
+fn look_up_records<'a, 'k, T: Sync>(
+    view: View<'a>,
+    items: &[T],
+    get_key: impl Fn(&T) -> &'k Key + Sync,
+) -> Vec<BaseRecord<'a>> {
     let parts = run_locked_tasks(
         items.chunks(KEYS_PER_TASK).collect(),
         items.len(),
@@ -46,7 +76,7 @@ pub(crate) fn find_base_records<'a, 'k, T: Sync>(
             finder.records
         },
     );
-    parts.into_iter().flatten()
+    parts.concat()
 }
 
 struct Finder<'a> {

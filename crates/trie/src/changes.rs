@@ -269,6 +269,15 @@ impl<'a> Delta<'a> {
         if self.is_undo { -1 } else { 1 }
     }
 
+    /// Returns the slot of the value after `change`. If that is pooled, it indexes the delta's pool.
+    #[inline(always)]
+    pub(crate) fn get_slot(self, change: &Change) -> Slot {
+        match self.is_undo {
+            true => change.old_slot,
+            false => change.new_slot,
+        }
+    }
+
     /// Returns the value after `change`, which is one of this delta's.
     #[inline(always)]
     pub(crate) fn get_value(self, change: &'a Change) -> &'a [u8] {

@@ -7,7 +7,7 @@ use crate::{
     buffer::{Buffer, Growth, prefetch_line},
     node::{LEAF_BIT, find_trivial_parent},
     subtree_hasher::SubtreeHasher,
-    table::{BURST_SIZE, Table},
+    table::{BURST_SIZE, PreparedChange, Table},
 };
 
 /// Buckets hashed together: enough to fill the lanes, few enough to stay in cache.
@@ -36,7 +36,9 @@ impl HashTree {
     /// Hashes all of `table`.
     pub(crate) fn build(table: &Table) -> Self {
         let (mut tree, bucket_count) = (Self::new(), table.shape().bucket_count);
-        tree.update_buckets(table, (bucket_count..2 * bucket_count).collect(), None);
+        let buckets = Vec::from_iter(bucket_count..2 * bucket_count);
+        tree.hash_buckets(table, &buckets, None);
+        tree.hash_ancestors(table, buckets);
         tree
     }
 
@@ -54,29 +56,32 @@ impl HashTree {
     }
 
     /// Rehashes the runs that hold `dirty_prefixes`, and their ancestors.
-    pub(crate) fn update_prefixes(&mut self, table: &Table, mut dirty_prefixes: Vec<u64>) {
+    pub(crate) fn update_prefixes(&mut self, table: &Table, dirty_prefixes: Vec<u64>) {
+        self.update_buckets(table, dirty_prefixes, &[]);
+    }
+
+    /// Like [`Self::update_prefixes`], and also for the buckets of `prepared_changes`.
+    pub(crate) fn update_buckets(
+        &mut self,
+        table: &Table,
+        mut dirty_prefixes: Vec<u64>,
+        prepared_changes: &[PreparedChange],
+    ) {
         // The input is a few sorted runs, which the stable sort merges in linear time.
         dirty_prefixes.sort();
         let find_bucket = |&prefix: &u64| table.shape().find_bucket(prefix);
         let mut buckets: Vec<_> = dirty_prefixes.iter().map(find_bucket).collect();
         buckets.dedup();
-        // The deeper buckets have the lower prefixes.
-        let first_deep_node = 2 << table.shape().bucket_count.ilog2();
-        let deep_count = buckets.partition_point(|&node| node >= first_deep_node);
-        buckets.rotate_left(deep_count);
-        self.update_buckets(table, buckets, Some(&dirty_prefixes));
+        self.hash_buckets(table, &buckets, Some(&dirty_prefixes));
+        buckets.extend(table.hash_prepared_changes(prepared_changes, &mut self.nodes));
+        // Each part has two sorted runs: the deeper buckets have the lower prefixes.
+        buckets.sort();
+        self.hash_ancestors(table, buckets);
     }
 
-    /// Rehashes `buckets`, which are ascending, and their ancestors. Under a branch it rehashes
-    /// the runs that hold sorted `dirty_prefixes`, or all.
-    fn update_buckets(
-        &mut self,
-        table: &Table,
-        mut buckets: Vec<usize>,
-        dirty_prefixes: Option<&[u64]>,
-    ) {
-        let shape = table.shape();
-        self.nodes.grow(2 * shape.bucket_count);
+    /// Rehashes `buckets`. Under a branch it rehashes the runs that hold sorted `dirty_prefixes`, or all.
+    fn hash_buckets(&mut self, table: &Table, buckets: &[usize], dirty_prefixes: Option<&[u64]>) {
+        self.nodes.grow(2 * table.shape().bucket_count);
         let mut overfull_buckets = Vec::new();
         for batch in buckets.chunks(BATCH_SIZE) {
             self.hash_runs(table, batch, &mut overfull_buckets);
@@ -84,6 +89,11 @@ impl HashTree {
         if !overfull_buckets.is_empty() {
             self.hash_branches(table, &overfull_buckets, dirty_prefixes);
         }
+    }
+
+    /// Rehashes the ancestors of the ascending `buckets`.
+    fn hash_ancestors(&mut self, table: &Table, mut buckets: Vec<usize>) {
+        let shape = table.shape();
         // Buckets are on two levels. The parents of the deeper ones precede the others.
         let upper_count = buckets.partition_point(|&node| node < 2 << shape.bucket_count.ilog2());
         let (mut level, mut parents) = (

@@ -22,7 +22,7 @@
 //! | `segment`, `merge`, `loader` | the format of the files, writing them, and opening them |
 //! | `reader`, `view`, `read` | the records at any version |
 //! | `resolve`, `base_records`, `write_set`, `encoding` | write sets |
-//! | `early` | work on a part of a block's updates |
+//! | `preparation`, `early` | work on a block's keys, and on a part of its updates |
 //! | `prove`, `undo_tree`, `proof` | proofs |
 
 mod arena;
@@ -49,6 +49,7 @@ mod paging;
 mod pair_tree;
 mod path;
 mod prefetch;
+mod preparation;
 mod proof;
 mod prove;
 mod range_root;

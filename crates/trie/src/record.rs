@@ -30,6 +30,12 @@ impl Slot {
         (self.payload, self.length)
     }
 
+    /// Returns the value, which must not be pooled.
+    #[inline(always)]
+    pub(crate) fn as_inline_bytes(&self) -> &[u8] {
+        &self.payload[..self.length.into()]
+    }
+
     #[inline(always)]
     pub(crate) fn is_pooled(&self) -> bool {
         self.length > 8
@@ -117,7 +123,7 @@ impl ValuePool {
     #[inline]
     pub(crate) fn get_value<'a>(&'a self, slot: &'a Slot) -> &'a [u8] {
         match slot.get_pool_index() {
-            None => &slot.payload[..slot.length.into()],
+            None => slot.as_inline_bytes(),
             Some(index) => &self.values[index][..slot.length.into()],
         }
     }

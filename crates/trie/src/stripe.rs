@@ -4,11 +4,13 @@
 
 use std::sync::{
     Arc, Weak,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
-use kiroa_types::{Hash, SubtreeRoot};
-use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use kiroa_types::{Hash, Key, SubtreeRoot};
+use parking_lot::{
+    Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockUpgradableReadGuard, RwLockWriteGuard,
+};
 
 use crate::{
     MemoryUsage, StoreError,
@@ -21,7 +23,7 @@ use crate::{
     record::RecordRef,
     shape::PrefixRange,
     subtree::HashedTable,
-    table::Table,
+    table::{PreparedChange, Table},
     undo_tree::{UndoTree, is_dense},
     version::{StripeSummary, Version},
 };
@@ -128,6 +130,7 @@ pub(crate) struct Stripe {
     /// Copies from `contents` for callers that must not wait.
     is_resident: AtomicBool,
     usage: Mutex<MemoryUsage>,
+    prepared_bytes: AtomicU64,
 }
 
 impl Stripe {
@@ -140,6 +143,7 @@ impl Stripe {
             index,
             is_resident: table.get_resident().is_some().into(),
             usage: Mutex::new(measure_memory(&table, &tree)),
+            prepared_bytes: AtomicU64::default(),
             tree: Mutex::new(tree),
             contents: RwLock::new(Contents {
                 table,
@@ -156,6 +160,29 @@ impl Stripe {
 
     pub(crate) fn get_memory_usage(&self) -> MemoryUsage {
         *self.usage.lock()
+    }
+
+    pub(crate) fn get_prepared_bytes(&self) -> u64 {
+        self.prepared_bytes.load(Relaxed)
+    }
+
+    fn record_prepared_bytes(&self, table: &StripeTable) {
+        let byte_count = (table.get_resident()).map_or(0, |it| it.prepared().count_bytes());
+        self.prepared_bytes.store(byte_count as u64, Relaxed);
+    }
+
+    /// See [`Table::prepare_keys`]. Readers wait only while the entries are inserted.
+    pub(crate) fn prepare_keys(&self, keys: &[&Key], max_bytes: usize) {
+        let contents = self.contents.upgradable_read();
+        let Some(table) = contents.table.get_resident().filter(|_| !keys.is_empty()) else {
+            return;
+        };
+        let insertion = table.prepare_keys(keys, max_bytes);
+        let mut contents = RwLockUpgradableReadGuard::upgrade(contents);
+        if let StripeTable::Resident(table) = &mut contents.table {
+            table.insert_prepared_keys(insertion, max_bytes);
+        }
+        self.record_prepared_bytes(&contents.table);
     }
 
     /// Waits for a table update to end, and prevents the next.
@@ -298,6 +325,7 @@ impl Stripe {
             summarize_stripe(table, &tree, UndoTree::default()),
         );
         *self.usage.lock() = measure_memory(&contents.table, &tree);
+        self.record_prepared_bytes(&contents.table);
         contents.cursor = version.clone();
     }
 
@@ -340,6 +368,7 @@ impl Stripe {
         let replaced = std::mem::replace(&mut contents.table, StripeTable::Paged(merged));
         let replaced_tree = std::mem::replace(&mut *tree, HashTree::new());
         self.is_resident.store(false, Relaxed);
+        self.record_prepared_bytes(&contents.table);
         // Freeing the memory takes milliseconds.
         drop((tree, contents, replaced, replaced_tree));
     }
@@ -380,28 +409,30 @@ impl Stripe {
             }
         };
         let mut dirty_prefixes = Vec::new();
-        let undo_tree = (self.apply_sibling_difference(table, &path, &mut dirty_prefixes))
-            .unwrap_or_else(|| apply_steps(table, tree, &path, version, &mut dirty_prefixes));
+        let (undo_tree, prepared_changes) =
+            (self.apply_sibling_difference(table, &path, &mut dirty_prefixes))
+                .unwrap_or_else(|| apply_steps(table, tree, &path, version, &mut dirty_prefixes));
         contents.set_cursor(version, &path);
         let contents = RwLockWriteGuard::downgrade(contents);
         let table = contents
             .table
             .get_resident()
             .expect("the lock was not released");
-        tree.update_prefixes(table, dirty_prefixes);
+        tree.update_buckets(table, dirty_prefixes, &prepared_changes);
         version.set_summary(self.index, summarize_stripe(table, tree, undo_tree));
+        self.record_prepared_bytes(&contents.table);
         *self.usage.lock() = measure_memory(&contents.table, tree);
         Ok(())
     }
 
     /// If `path` leads to a sibling with mostly the same changes, applies only the others. Returns
-    /// the undo tree of the path's target.
+    /// the undo tree of the path's target, and the result of [`Table::apply_last_delta`].
     fn apply_sibling_difference(
         &self,
         table: &mut Table,
         path: &Path,
         dirty_prefixes: &mut Vec<u64>,
-    ) -> Option<UndoTree> {
+    ) -> Option<(UndoTree, Vec<PreparedChange>)> {
         let (range, [target, source]) = (table.shape().range, path.steps().as_array()?);
         let summary = (source.version.get_summary(self.index))
             .filter(|_| source.is_undo && !target.is_undo)?;
@@ -417,21 +448,22 @@ impl Stripe {
         {
             return None;
         }
-        table.apply_delta(delta, dirty_prefixes);
-        Some(summary.undo_tree.share_with_sibling())
+        let prepared_changes = table.apply_last_delta(delta, dirty_prefixes);
+        Some((summary.undo_tree.share_with_sibling(), prepared_changes))
     }
 }
 
-/// Applies each step of `path`, which leads to `version`. Returns that version's undo tree.
+/// Applies each step of `path`, which leads to `version`. Returns that version's undo tree, and the
+/// result of [`Table::apply_last_delta`].
 fn apply_steps(
     table: &mut Table,
     tree: &mut HashTree,
     path: &Path,
     version: &Arc<Version>,
     dirty_prefixes: &mut Vec<u64>,
-) -> UndoTree {
+) -> (UndoTree, Vec<PreparedChange>) {
     let (range, mut undo_tree) = (table.shape().range, UndoTree::default());
-    for step in path.steps().iter().rev() {
+    for (index, step) in path.steps().iter().enumerate().rev() {
         let delta = step.find_delta(range.first);
         if Arc::ptr_eq(&step.version, version)
             && is_dense(delta.list_changes(), range.depth + TOP_LEVEL)
@@ -439,9 +471,12 @@ fn apply_steps(
             tree.update_prefixes(table, std::mem::take(dirty_prefixes));
             undo_tree = UndoTree::new(HashedTable { table, tree }, delta.list_changes());
         }
+        if index == 0 {
+            return (undo_tree, table.apply_last_delta(delta, dirty_prefixes));
+        }
         table.apply_delta(delta, dirty_prefixes);
     }
-    undo_tree
+    (undo_tree, Vec::new())
 }
 
 fn measure_memory(table: &StripeTable, tree: &HashTree) -> MemoryUsage {

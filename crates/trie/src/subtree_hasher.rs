@@ -159,6 +159,23 @@ impl SubtreeHasher {
         &self.nodes[..root_count]
     }
 
+    /// Iterates upwards over the siblings of the path to record `offset` of subtree `subtree_index`
+    /// of the last call of [`Self::hash_subtrees`].
+    #[inline]
+    pub(crate) fn iter_siblings(
+        &self,
+        subtree_index: usize,
+        offset: usize,
+    ) -> impl Iterator<Item = &Hash> {
+        let root_count = self.subtrees.len();
+        let mut node = self.leaf_targets[self.subtrees[subtree_index].start as usize + offset];
+        std::iter::from_fn(move || {
+            let child_index = (node as usize).checked_sub(root_count)?;
+            node = self.branches[child_index / 2].target;
+            Some(&self.nodes[root_count + (child_index ^ 1)])
+        })
+    }
+
     /// Fills `subtrees`, `record_indexes` and `paths`. Returns whether a value is in the pool.
     fn collect_subtrees(
         &mut self,

@@ -2,6 +2,7 @@
 
 mod loading;
 mod lookup;
+mod prepared;
 mod update;
 
 use kiroa_types::{Hash, Key};
@@ -9,6 +10,7 @@ use kiroa_types::{Hash, Key};
 pub(crate) use self::{
     loading::UnsortedRecords,
     lookup::{BURST_SIZE, Candidates, locate_candidates},
+    prepared::{PreparedChange, PreparedKeys},
 };
 use crate::{
     DEFAULT_RECORDS_PER_BUCKET, SegmentHeader,
@@ -19,6 +21,9 @@ use crate::{
     record::RecordRef,
     shape::{PrefixRange, Shape},
 };
+
+/// Number of cache lines prefetched for a bucket: about ten records.
+const BUCKET_LINES: usize = 7;
 
 /// Returns the index in `Table::entries` of the bucket at `node`. A left child keeps its parent's
 /// index, so the indexes stay dense as buckets split.
@@ -48,6 +53,7 @@ pub(crate) struct Table {
     /// The sum of [`weigh_bucket`] over all buckets.
     weight: usize,
     records_per_bucket: usize,
+    prepared: PreparedKeys,
 }
 
 impl Table {

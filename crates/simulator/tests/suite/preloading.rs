@@ -41,6 +41,7 @@ fn preloaded_batches_read_by_digest_and_send_fewer_bytes_after_their_ordering() 
     });
     assert!(with_keys.get_count("node.stored_reads") > 0);
     assert_eq!(without_keys.get_count("node.stored_reads"), 0);
+    assert!(with_keys.get_count("node.prepared_keys") > 0);
     let [with_keys, without_keys] =
         [with_keys, without_keys].map(|it| it.get_count("run.block_message_bytes"));
     assert!(

@@ -31,7 +31,7 @@ const REQUIRED_COUNTERS: &str = "
     node.attempt_retries node.catch_up_records node.catch_up_snapshots node.checkpoints
     node.dependency_messages_sent node.fence_messages.duplicate node.fence_messages.early
     node.fence_messages.foreign node.fence_messages.stale.six_blocks_late node.link_route_switches node.link_relayed_messages
-    node.prepared_slices node.stored_key_misses node.stored_reads
+    node.prepared_keys node.prepared_slices node.stored_key_misses node.stored_reads
     node.read_hedges node.rejected_directives node.relocated_transactions
     unexpected.altered_duplicate unexpected.invalid_live_attempts
     unexpected.control unexpected.failure_report unexpected.future_attempt

@@ -101,6 +101,7 @@ impl UnsortedRecords {
             record_count,
             weight,
             records_per_bucket: self.records_per_bucket,
+            prepared: Default::default(),
         })
     }
 }

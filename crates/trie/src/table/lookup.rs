@@ -144,6 +144,7 @@ impl Table {
         get_prefix: impl Fn(&T) -> u64,
         mut visit: impl FnMut(&T, &mut [Record]),
     ) {
+        self.prepared = Default::default();
         for burst in items.chunks(BURST_SIZE) {
             let locations = locate_runs(burst.len(), |index| (&*self, get_prefix(&burst[index])));
             let get_range = |index: usize| match locations[index].has_all_neighbors() {

@@ -1,7 +1,7 @@
 //! Applying a delta to a table, and fitting its number of buckets.
 
 use super::{
-    BURST_SIZE, Table, choose_bucket_count, find_entry_index,
+    BUCKET_LINES, BURST_SIZE, PreparedChange, Table, choose_bucket_count, find_entry_index,
     lookup::{find_record, locate_runs},
     weigh_bucket,
 };
@@ -13,15 +13,25 @@ use crate::{
     shape::PrefixRange,
 };
 
-/// Number of cache lines prefetched for a bucket: about ten records.
-const BUCKET_LINES: usize = 7;
-
 impl Table {
     /// Applies `delta`, whose old values are the table's, and appends a prefix in each run that
     /// changes to `dirty_prefixes`.
     pub(crate) fn apply_delta(&mut self, delta: Delta<'_>, dirty_prefixes: &mut Vec<u64>) {
-        let changes = delta.list_changes();
-        dirty_prefixes.extend(changes.iter().map(Change::get_prefix));
+        for change in self.apply_last_delta(delta, dirty_prefixes) {
+            dirty_prefixes.push(self.prepared.get_prefix(change));
+        }
+    }
+
+    /// Like [`Self::apply_delta`], but returns the changes of prepared keys in place of their
+    /// prefixes. They must be hashed before the table changes again.
+    pub(crate) fn apply_last_delta(
+        &mut self,
+        delta: Delta<'_>,
+        dirty_prefixes: &mut Vec<u64>,
+    ) -> Vec<PreparedChange> {
+        let (mut prepared_changes, changes) = self.apply_prepared_changes(delta);
+        let first_dirty_index = dirty_prefixes.len();
+        dirty_prefixes.extend(changes.iter().map(|change| change.get_prefix()));
         let mut resizing_changes = Vec::new();
         for burst in changes.chunks(BURST_SIZE) {
             // A run that cannot be divided may be long, so it is rebuilt only once.
@@ -36,7 +46,7 @@ impl Table {
         self.rebuild_buckets(delta, &mut resizing_changes, dirty_prefixes);
         self.record_count = (self.record_count).saturating_add_signed(delta.count_added_records());
         // A split can raise the weight, so the limit keeps the work in proportion to the delta.
-        for _ in changes {
+        for _ in delta.list_changes() {
             let bucket_count = choose_bucket_count(self.weight, self.records_per_bucket);
             if self.shape.bucket_count < bucket_count {
                 self.split_bucket(dirty_prefixes);
@@ -46,6 +56,9 @@ impl Table {
                 break;
             }
         }
+        let dirty_prefixes = &mut dirty_prefixes[first_dirty_index..];
+        (self.prepared).finish_delta(self.shape, dirty_prefixes, &mut prepared_changes);
+        prepared_changes
     }
 
     /// Applies the changes of `burst` that keep their record, and appends the others to
@@ -54,7 +67,7 @@ impl Table {
     fn replace_values<'a>(
         &mut self,
         delta: Delta<'_>,
-        burst: &'a [Change],
+        burst: &[&'a Change],
         resizing_changes: &mut Vec<&'a Change>,
     ) {
         let locations = locate_runs(burst.len(), |index| (&*self, burst[index].get_prefix()));

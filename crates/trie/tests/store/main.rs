@@ -10,6 +10,7 @@ mod loading;
 mod model;
 mod paged_histories;
 mod paging;
+mod preparation;
 mod refusals;
 #[expect(unreachable_pub, reason = "the fuzz crate exports its function")]
 mod segment_check;
