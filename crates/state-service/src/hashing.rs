@@ -30,6 +30,8 @@ impl HashingJob {
     }
 
     pub(crate) fn run(self, store: &Store) -> HashingResult {
+        // The log needs the digests before its sync, which then overlaps with the root.
+        (self.0.iter()).for_each(|(.., output)| _ = output.compute_write_set_digest());
         // This hashes all versions in one parallel section. A failure is reported again below.
         let _ = store.compute_root(self.get_last_version());
         let hash_version = |(version, staging_id, output): (_, _, BlockOutput)| {

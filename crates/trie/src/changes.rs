@@ -1,11 +1,11 @@
 //! The reversible changes of one write set in one stripe.
 
-use kiroa_types::Key;
+use kiroa_types::{Key, prefetch_ahead};
 
 use crate::{
     buffer::prefetch_line,
     layout::extract_bits,
-    record::{Slot, ValuePool, compare_keys},
+    record::{RecordRef, Slot, ValuePool, compare_keys, count_packed_bytes},
     shape::PrefixRange,
 };
 
@@ -60,6 +60,8 @@ pub(crate) struct StripeChanges {
     changes: Vec<Change>,
     pool: ValuePool,
     added_count: isize,
+    /// The size of the changes as packed records with their new values.
+    packed_bytes: usize,
     index: Vec<IndexEntry>,
     stripe_depth: u32,
     /// Number of key bits that select a part and its subdivision.
@@ -96,6 +98,7 @@ impl StripeChanges {
             return;
         }
         self.added_count += isize::from(old_value.is_empty()) - isize::from(new_value.is_empty());
+        self.packed_bytes += count_packed_bytes((key, new_value));
         self.changes.push(Change {
             key: *key,
             old_slot: self.pool.store_value(old_value),
@@ -138,6 +141,19 @@ impl StripeChanges {
     #[inline(always)]
     fn get_values<'a>(&'a self, change: &'a Change) -> [&'a [u8]; 2] {
         [&change.old_slot, &change.new_slot].map(|slot| self.pool.get_value(slot))
+    }
+
+    pub(crate) fn packed_bytes(&self) -> usize {
+        self.packed_bytes
+    }
+
+    /// Iterates over the keys with their new values.
+    #[inline(always)]
+    pub(crate) fn iter_new_records(&self) -> impl Iterator<Item = RecordRef<'_>> {
+        self.changes.iter().map(|change| {
+            prefetch_ahead(change);
+            (&change.key, self.pool.get_value(&change.new_slot))
+        })
     }
 
     /// Builds the index, after the last change.

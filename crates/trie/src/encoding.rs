@@ -22,12 +22,12 @@
 //! no form 3, and is only decoded. A *self-contained* write set has only form 3, without differences.
 //! So do the entries of a paged stripe, which a restart then applies without reading their buckets.
 
-use kiroa_types::Key;
+use kiroa_types::{Key, map_in_parallel, prefetch_ahead};
 
 use crate::{
     Layout, StoreError,
     base_records::find_base_records,
-    changes::{NO_RANK, REFERENCE_BITS, StripeChanges, find_neighborhood},
+    changes::{Change, NO_RANK, REFERENCE_BITS, StripeChanges, find_neighborhood},
     record::{
         RecordRef, add_to_counter, append_record, append_value, compare_keys, decode_counter,
         take_key, take_value,
@@ -48,6 +48,8 @@ const KEY_AND_OLD_VALUE: u64 = 3;
 const KEY_FORM_MASK: u64 = 3;
 const DIFFERENCE_FLAG: u64 = 4;
 const GAP_SHIFT: u32 = 3;
+/// Encoding this many changes takes several times as long as waking a thread.
+const ENCODED_CHANGES_PER_THREAD: usize = 8192;
 
 #[derive(Clone, Copy)]
 enum KeyPart<'a> {
@@ -168,43 +170,65 @@ fn encode_difference(old_value: &[u8], new_value: &[u8]) -> Option<u64> {
     Some((difference << 1 ^ difference >> 63) as u64).filter(|zigzag| zigzag >> 56 == 0)
 }
 
-pub(crate) fn encode_changes(
-    stripes: &[StripeChanges],
+pub(crate) fn encode_changes<'a>(
+    stripes: &'a [StripeChanges],
     change_count: usize,
     is_self_contained: bool,
 ) -> Vec<u8> {
-    let entry_bytes = if is_self_contained { 56 } else { 10 };
-    let mut bytes = Vec::with_capacity(1 + entry_bytes * change_count);
+    let mut previous_prefix = 0;
+    let pair_with_previous = |stripe: &'a StripeChanges| {
+        let last_change = stripe.to_delta(false).list_changes().last();
+        let last_prefix = last_change.map_or(previous_prefix, Change::get_prefix);
+        (stripe, std::mem::replace(&mut previous_prefix, last_prefix))
+    };
+    let parts: Vec<_> = map_in_parallel(
+        stripes.iter().map(pair_with_previous).collect(),
+        change_count / ENCODED_CHANGES_PER_THREAD,
+        |_, (stripe, previous_prefix)| {
+            encode_stripe(
+                stripe,
+                previous_prefix,
+                is_self_contained || stripe.is_paged(),
+            )
+        },
+    );
+    let mut bytes = Vec::with_capacity(1 + parts.iter().map(Vec::len).sum::<usize>());
     bytes.push(FORMAT_VERSION);
-    let mut previous_reference = 0;
-    for stripe in stripes {
-        let (redo, undo) = (stripe.to_delta(false), stripe.to_delta(true));
-        let is_self_contained = is_self_contained || stripe.is_paged();
-        for change in redo.list_changes() {
-            let reference = change.key.get_prefix() >> PREFIX_SHIFT;
-            let gap = reference - std::mem::replace(&mut previous_reference, reference);
-            let (old_value, new_value) = (undo.get_value(change), redo.get_value(change));
-            let difference = encode_difference(old_value, new_value).filter(|_| !is_self_contained);
-            let Some(zigzag) = difference else {
-                append_number(&mut bytes, gap << GAP_SHIFT | KEY_AND_OLD_VALUE);
-                append_record(&mut bytes, (&change.key, old_value));
-                append_value(&mut bytes, new_value);
-                continue;
-            };
-            let header = gap << GAP_SHIFT | DIFFERENCE_FLAG;
-            match change.rank {
-                0 => append_number(&mut bytes, header | FIRST_KEY),
-                NO_RANK => {
-                    append_number(&mut bytes, header | FULL_KEY);
-                    bytes.extend_from_slice(&change.key.0);
-                }
-                rank => {
-                    append_number(&mut bytes, header | RANKED_KEY);
-                    bytes.push(rank);
-                }
+    parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    bytes
+}
+
+/// Returns the entries of `stripe`, which follow that of a key with `previous_prefix`.
+fn encode_stripe(stripe: &StripeChanges, previous_prefix: u64, is_self_contained: bool) -> Vec<u8> {
+    let (redo, undo) = (stripe.to_delta(false), stripe.to_delta(true));
+    let entry_bytes = if is_self_contained { 56 } else { 10 };
+    let mut bytes = Vec::with_capacity(entry_bytes * redo.list_changes().len());
+    let mut previous_reference = previous_prefix >> PREFIX_SHIFT;
+    for change in redo.list_changes() {
+        prefetch_ahead(change);
+        let reference = change.key.get_prefix() >> PREFIX_SHIFT;
+        let gap = reference - std::mem::replace(&mut previous_reference, reference);
+        let (old_value, new_value) = (undo.get_value(change), redo.get_value(change));
+        let difference = encode_difference(old_value, new_value).filter(|_| !is_self_contained);
+        let Some(zigzag) = difference else {
+            append_number(&mut bytes, gap << GAP_SHIFT | KEY_AND_OLD_VALUE);
+            append_record(&mut bytes, (&change.key, old_value));
+            append_value(&mut bytes, new_value);
+            continue;
+        };
+        let header = gap << GAP_SHIFT | DIFFERENCE_FLAG;
+        match change.rank {
+            0 => append_number(&mut bytes, header | FIRST_KEY),
+            NO_RANK => {
+                append_number(&mut bytes, header | FULL_KEY);
+                bytes.extend_from_slice(&change.key.0);
             }
-            append_number(&mut bytes, zigzag);
+            rank => {
+                append_number(&mut bytes, header | RANKED_KEY);
+                bytes.push(rank);
+            }
         }
+        append_number(&mut bytes, zigzag);
     }
     bytes
 }

@@ -21,7 +21,7 @@
 //! | `paged`, `paging`, `memory` | the records and hashes of a paged stripe, its reads, and the limit |
 //! | `segment`, `merge`, `loader` | the format of the files, writing them, and opening them |
 //! | `reader`, `view`, `read` | the records at any version |
-//! | `resolve`, `base_records`, `write_set`, `encoding` | write sets |
+//! | `resolve`, `base_records`, `write_set`, `digest`, `encoding` | write sets |
 //! | `preparation`, `early` | work on a block's keys, and on a part of its updates |
 //! | `prove`, `undo_tree`, `proof` | proofs |
 
@@ -34,6 +34,7 @@ mod buffer;
 mod builder;
 mod change_filter;
 mod changes;
+mod digest;
 mod early;
 mod encoding;
 mod error;

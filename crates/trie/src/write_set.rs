@@ -6,18 +6,12 @@ use bytes::Bytes;
 use kiroa_types::{Hash, Key, StateVersion};
 
 use crate::{
-    Layout,
-    changes::StripeChanges,
-    encoding::encode_changes,
-    paged::NodeChange,
-    record::{Record, append_record},
-    stripe::TOP_NODE_BYTES,
+    Layout, changes::StripeChanges, digest::digest_changes, encoding::encode_changes,
+    paged::NodeChange, stripe::TOP_NODE_BYTES,
 };
 
 /// The share of a change in a filter and an undo tree, which are built later or never.
 const DERIVED_BYTES_PER_CHANGE: usize = 12;
-
-const DIGEST_BUFFER_BYTES: usize = 64 << 10;
 
 struct Contents {
     layout: Layout,
@@ -94,28 +88,12 @@ impl WriteSet {
 
     /// Iterates over the changed keys, ascending, with their new values; empty means deleted.
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &[u8])> {
-        self.stripes().iter().flat_map(|stripe| {
-            let delta = stripe.to_delta(false);
-            delta
-                .list_changes()
-                .iter()
-                .map(move |change| (&change.key, delta.get_value(change)))
-        })
+        (self.stripes().iter()).flat_map(StripeChanges::iter_new_records)
     }
 
     /// Computes the digest of the changes, each as `key, length u8, new value`.
     pub fn digest(&self) -> Hash {
-        // A buffer for all changes would take megabytes of fresh pages from the path to the commit.
-        let mut bytes = Vec::with_capacity(DIGEST_BUFFER_BYTES + 2 * size_of::<Record>());
-        let mut hasher = blake3::Hasher::new();
-        self.iter().for_each(|record| {
-            append_record(&mut bytes, record);
-            if bytes.len() >= DIGEST_BUFFER_BYTES {
-                // BLAKE3 fills its SIMD lanes only with inputs that are aligned to their size.
-                hasher.update(bytes.drain(..DIGEST_BUFFER_BYTES).as_slice());
-            }
-        });
-        Hash(hasher.update(&bytes).finalize().into())
+        digest_changes(self.stripes())
     }
 
     /// Encodes the changes relative to the base version, in about 7 bytes for an existing counter.
