@@ -6,6 +6,7 @@ use std::{num::NonZeroU32, ops::Range, sync::Arc};
 use kiroa_types::Hash;
 
 use crate::{
+    buffer::prefetch_line,
     changes::Change,
     record::{Record, ValuePool},
     shape::PrefixRange,
@@ -69,8 +70,19 @@ pub(crate) fn is_dense(changes: &[Change], depth: u32) -> bool {
 impl UndoTree {
     /// Copies the nodes of `base` that have many of `changes` under them.
     pub(crate) fn new(base: HashedTable<'_>, changes: &[Change]) -> Self {
+        // Each step of the descent depends on the last, so it must not wait for memory. Another
+        // core has usually written the changes, and an even delta has the top nodes copied.
+        let nodes = base.tree.as_nodes();
+        let top_nodes = &nodes[..nodes.len().min(4 * changes.len() / MAX_SPARSE_CHANGES)];
+        (top_nodes.iter().step_by(2)).for_each(|node| prefetch_line(node));
+        let prefixes: Vec<_> = changes.iter().map(Change::get_prefix).collect();
         let mut tree = TrieCopy::default();
-        tree.copy_subtree(base, base.get_subtree(1), base.table.shape().range, changes);
+        tree.copy_subtree(
+            base,
+            base.get_subtree(1),
+            base.table.shape().range,
+            &prefixes,
+        );
         tree.nodes.shrink_to_fit();
         Self {
             copy: Some(tree.into()),
@@ -103,11 +115,11 @@ impl TrieCopy {
         base: HashedTable<'a>,
         subtree: Subtree<'a>,
         range: PrefixRange,
-        changes: &[Change],
+        prefixes: &[u64],
     ) -> Option<NonZeroU32> {
         let index = self.nodes.len();
         match subtree {
-            _ if changes.len() <= MAX_SPARSE_CHANGES => return None,
+            _ if prefixes.len() <= MAX_SPARSE_CHANGES => return None,
             Subtree::Run(records, _) if records.len() > MAX_COPIED_RECORDS => return None,
             Subtree::Run(records, pool) => {
                 let start = self.records.len();
@@ -124,7 +136,7 @@ impl TrieCopy {
                 self.nodes.push(Node::Run(0..0));
                 let (halves, parts) = (
                     range.to_halves(),
-                    range.divide_items(changes, Change::get_prefix),
+                    range.divide_items(prefixes, |prefix| *prefix),
                 );
                 let children = [0, 1]
                     .map(|side| self.copy_subtree(base, subtrees[side], halves[side], parts[side]));
