@@ -234,15 +234,14 @@ impl Contributions {
             .is_some()
     }
 
-    /// Returns all updates of `live` so far, once, if three quarters of its slices have sent a part,
-    /// and the serial executor's replies are still to come. The slowest slices delay those replies.
+    /// Returns all updates of `live` so far, once, when every slice has sent a part: the serial
+    /// executor replies only after the slowest. A remainder takes the place of a part that is late.
     pub(crate) fn poll_early_updates(&mut self, live: &LiveAttempt) -> Option<Arc<EarlyUpdates>> {
         let attempt = self.by_tag.get_mut(&live.get_tag())?;
         let has_part = |part| attempt.by_part.values().any(|it| it.part == part);
         let is_due = attempt.early_updates.is_none()
-            && 4 * attempt.updates.len() >= 3 * usize::from(live.slice_count)
-            && has_part(OutputPart::Early)
-            && !has_part(OutputPart::Remainder);
+            && attempt.updates.len() >= usize::from(live.slice_count)
+            && has_part(OutputPart::Early);
         is_due.then(|| {
             let lists = attempt.updates.values_mut().filter_map(Option::take);
             let early_updates = Arc::new(EarlyUpdates::new(lists.collect()));
@@ -397,13 +396,14 @@ mod tests {
     }
 
     #[test]
-    fn early_updates_are_offered_once_before_any_remainder_and_stay_in_the_output() {
+    fn early_updates_are_offered_once_at_a_part_for_each_slice_and_stay_in_the_output() {
         use OutputPart::{Early, Remainder, Whole};
         // The parts of slices 0 to 3 in turn, and the index of the one that makes the offer due.
         for (parts, expected_index) in [
-            (&[Early, Whole, Early, Early][..], Some(2)),
+            (&[Early, Whole, Early, Early][..], Some(3)),
             (&[Whole, Whole, Whole, Early], Some(3)),
-            (&[Early, Remainder, Early, Early], None),
+            (&[Early, Remainder, Early, Early], Some(3)),
+            (&[Whole, Whole, Whole, Whole], None),
         ] {
             let mut contributions =
                 Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
