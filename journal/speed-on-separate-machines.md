@@ -1,0 +1,6 @@
+# Speed on separate machines
+
+## First question
+
+Why does a preloaded peak block need 55 to 60 ms from its plan to its last output on the production layout, when earlier runs needed 30, and why does its
+result take 16 to 22 ms? One machine has no links, and its nodes share cores, so it cannot tell. The smallest cluster with those links is the production layout.
