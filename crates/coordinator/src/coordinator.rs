@@ -297,6 +297,10 @@ impl Coordinator {
             (NodeId::Shard(id), Message::ForecastRequest) if self.led_epoch.is_some() => {
                 self.pipeline.add_forecast_subscriber(id, outbox)
             }
+            (NodeId::Shard(id), Message::StolenTime { percent }) => {
+                self.pipeline.record_stolen_time(id, percent);
+                return Change::Nothing;
+            }
             (NodeId::Shard(id), Message::PathProbe(probe)) => self
                 .health
                 .detector_mut()
@@ -547,6 +551,7 @@ impl Machine for Coordinator {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(peer, is_reachable, outbox)
             }
+            Input::StolenTime { .. } => change = Change::Nothing,
             Input::Membership(members) => {
                 self.election.set_members(&members);
                 self.health

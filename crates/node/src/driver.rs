@@ -164,6 +164,10 @@ impl<M: Machine> Driver<M> {
         self.process_input(|core, now| core.endpoint.handle_packet_loss(now));
     }
 
+    pub(crate) fn handle_stolen_time(self: &Arc<Self>, percent: u16) {
+        self.process_input(|core, now| core.endpoint.handle_stolen_time(now, percent));
+    }
+
     /// Passes `request` to the machine before returning, so successive calls keep their order.
     pub(crate) fn send_request(
         self: &Arc<Self>,

@@ -26,6 +26,7 @@ mod rules;
 mod settings;
 mod signals;
 mod slow_blocks;
+mod stolen_time;
 mod stopped_peers;
 mod supervisor;
 mod telemetry;

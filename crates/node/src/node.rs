@@ -371,12 +371,9 @@ impl Node {
                 Backend::set_selected(backend);
                 tracing::info!(backend = backend.as_str(), "selected the signature backend");
 
-                started
-                    .start_machine(
-                        launch,
-                        Shard::new(topology, index, (build, runtime), settings.shard),
-                    )
-                    .map(drop)
+                let shard = Shard::new(topology, index, (build, runtime), settings.shard);
+                let driver = started.start_machine(launch, shard)?;
+                crate::stolen_time::start_stolen_time_meter(&driver).map_err(NodeError::Resource)
             }
             NodeId::State { partition, replica } => {
                 let disk = ReplicaDisk {

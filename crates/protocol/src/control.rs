@@ -138,6 +138,11 @@ pub enum Message {
     ForecastRequest,
     /// Leader to a shard that has sent a [`Message::ForecastRequest`], on each change and periodically.
     ChainForecast(crate::ChainForecast),
+    /// Shard to its leader, from protocol 7 on: its last [`Input::StolenTime`](crate::Input::StolenTime).
+    StolenTime {
+        /// In percent of the time for which its cores ran.
+        percent: u16,
+    },
 }
 
 impl From<Envelope> for Message {
@@ -169,6 +174,7 @@ impl Message {
                 ..
             }) if leadership.live_attempts.attempts.is_empty() => false,
             Self::DiskProgress | Self::ForecastRequest | Self::ChainForecast(_) => false,
+            Self::StolenTime { .. } => false,
             _ => !self.is_poll(),
         }
     }

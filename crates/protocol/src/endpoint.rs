@@ -235,6 +235,11 @@ impl<M: Machine> Endpoint<M> {
         self.handle_input(now, Input::Membership(members));
     }
 
+    /// Passes [`Input::StolenTime`] to the machine.
+    pub fn handle_stolen_time(&mut self, now: Timestamp, percent: u16) {
+        self.handle_input(now, Input::StolenTime { percent });
+    }
+
     /// Handles the result of a job.
     pub fn handle_completion(&mut self, now: Timestamp, completion: M::Completion) {
         self.handle_input(now, Input::Completion(completion));

@@ -46,7 +46,10 @@ pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
 pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES};
 pub use generations::Generations;
 pub use link::{LinkOptions, MAX_MESSAGE_BYTES, are_peers};
-pub use machine::{DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, Stage, Timestamp};
+pub use machine::{
+    DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, STOLEN_TIME_INTERVAL, Stage,
+    Timestamp,
+};
 pub use metrics::{MetricKind, Metrics, Sample};
 pub use packing::PackedContribution;
 pub use rules_fence::{ForeignRules, RulesClaim, RulesFence};

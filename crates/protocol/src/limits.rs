@@ -117,6 +117,7 @@ impl Message {
             | Self::ForecastRequest
             | Self::ChainForecast(_)
             | Self::CatchUp(_)
+            | Self::StolenTime { .. }
             | Self::KeySubscription { .. }
             | Self::OpenKeys { .. }
             | Self::OpenBuckets { .. }

@@ -13,6 +13,9 @@ pub type Timestamp = Duration;
 /// A removed node stays connected for this long after [`Input::Membership`], to finish its work.
 pub const DRAIN_TIME: Duration = Duration::from_secs(2);
 
+/// The time between two samples of [`Input::StolenTime`].
+pub const STOLEN_TIME_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Pairs a client request with its single response. The driver assigns it.
 pub type RequestId = u64;
 
@@ -80,6 +83,12 @@ pub enum Input<M: Machine> {
     },
     /// The members in the node's `cluster.toml`, before any other input and after each change.
     Membership(ClusterMembers),
+    /// How long the cores of a shard's virtual machine have recently waited for its host. It arrives
+    /// once in [`STOLEN_TIME_INTERVAL`], or never.
+    StolenTime {
+        /// In percent of the time for which they ran.
+        percent: u16,
+    },
     /// The time from [`Machine::poll_timeout`] has passed.
     Timeout,
 }

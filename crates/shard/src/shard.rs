@@ -516,6 +516,12 @@ impl Machine for Shard {
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(now, peer, is_reachable, outbox)
             }
+            Input::StolenTime { percent } => {
+                let epoch = self.fence.live_attempts().epoch;
+                if epoch > 0 && outbox.get_protocol_version() >= 7 {
+                    outbox.send_message(get_epoch_owner(epoch), Message::StolenTime { percent });
+                }
+            }
             Input::Membership(members) => {
                 let topology = &mut self.environment.topology;
                 topology.include_members(&members.shards, &members.coordinators);

@@ -33,6 +33,7 @@ pub(crate) trait Process: Send {
     fn set_protocol_version(&mut self, protocol_version: u16);
     fn handle_membership(&mut self, now: Timestamp, members: kiroa_types::ClusterMembers);
     fn handle_disconnect(&mut self, now: Timestamp, peer: NodeId);
+    fn handle_stolen_time(&mut self, now: Timestamp, percent: u16);
     fn handle_frame(&mut self, now: Timestamp, peer: NodeId, frame: Frame);
     fn handle_completion(&mut self, now: Timestamp, completion: Payload);
     fn handle_request(&mut self, now: Timestamp, id: RequestId, request: Payload);
@@ -55,6 +56,10 @@ impl<M: Machine> Process for Endpoint<M> {
 
     fn set_protocol_version(&mut self, protocol_version: u16) {
         Endpoint::set_protocol_version(self, protocol_version);
+    }
+
+    fn handle_stolen_time(&mut self, now: Timestamp, percent: u16) {
+        Endpoint::handle_stolen_time(self, now, percent);
     }
 
     fn set_generations(&mut self, generations: Generations) {

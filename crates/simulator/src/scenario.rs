@@ -79,6 +79,8 @@ pub struct Hardware {
     pub verification_time: Duration,
     /// The CPU time that executing one transaction takes.
     pub execution_time: Duration,
+    /// If set, each shard reports a stolen time of up to this percentage, drawn for every report.
+    pub max_stolen_percent: Option<u16>,
 }
 
 impl Default for Hardware {
@@ -89,6 +91,7 @@ impl Default for Hardware {
             is_host_shared: false,
             verification_time: micros(8),
             execution_time: micros(2),
+            max_stolen_percent: None,
         }
     }
 }

@@ -138,6 +138,7 @@ struct Node {
     deferred: Vec<NodeInput>,
     /// The total length of the node's pauses.
     stalled_time: Duration,
+    next_stolen_time_report: Timestamp,
     job_stalls: Vec<(Option<JobClass>, Timestamp)>,
     pending_job_count: usize,
     processor: Processor,
@@ -464,6 +465,17 @@ impl<'a> World<'a> {
             return Ok(());
         };
         process.set_protocol_version(protocol_version);
+        if let Some(max_percent) = self.scenario.hardware.max_stolen_percent
+            && matches!(node.id, NodeId::Shard(_))
+            && self.now >= node.next_stolen_time_report
+        {
+            node.next_stolen_time_report = self.now + kiroa_protocol::STOLEN_TIME_INTERVAL;
+            let percent = self
+                .random
+                .choose_item(&[0, 0, max_percent / 4, max_percent]);
+            self.checker.coverage.count_event("check.stolen_time");
+            process.handle_stolen_time(local_time, percent);
+        }
         match input {
             NodeInput::Frame { bytes, .. } => {
                 let frame = Frame::decode(&bytes)

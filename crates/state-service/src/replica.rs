@@ -224,6 +224,7 @@ impl Replica {
                 self.catch_up.set_reachability(now, peer, is_reachable);
                 self.request_pass();
             }
+            Input::StolenTime { .. } => {}
             Input::Membership(members) => self.set_members(&members),
             Input::Timeout => {}
         }

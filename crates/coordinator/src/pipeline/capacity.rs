@@ -31,6 +31,9 @@ struct Estimate {
 pub(super) struct CapacityEstimator {
     /// By shard.
     estimates: BTreeMap<u16, Estimate>,
+    /// By shard, the time for which its cores wait for their host, divided by that for which they run.
+    /// Unlike a sample of the speed, it is also current for a shard without work.
+    stolen_ratios: BTreeMap<u16, f64>,
     round_trip_seconds: Option<f64>,
 }
 
@@ -49,10 +52,26 @@ impl CapacityEstimator {
         find_median(self.estimates.values().map(|it| it.aged_time))
     }
 
+    pub(super) fn record_stolen_time(&mut self, shard: u16, percent: u16) {
+        self.stolen_ratios.insert(shard, f64::from(percent) / 100.0);
+    }
+
+    /// Returns the time by which each shard with an estimate is ranked. A host stalls its guest for
+    /// tens of milliseconds at a time, which delays few jobs but sets the tail of the blocks.
+    fn compute_ranking_times(&self) -> BTreeMap<u16, f64> {
+        let get_factor = |shard| 1.0 + self.stolen_ratios.get(shard).unwrap_or(&0.0);
+        let median_factor = find_median(self.estimates.keys().map(get_factor)).unwrap_or(1.0);
+        (self.estimates.iter())
+            .map(|(shard, it)| (*shard, it.aged_time * get_factor(shard) / median_factor))
+            .collect()
+    }
+
     /// Returns the fastest of `shards` if the serial executor on `executor` should move there.
     pub(super) fn find_faster_executor(&self, executor: u16, shards: &[u16]) -> Option<u16> {
-        let get_time = |&shard: &u16| Some((shard, self.estimates.get(&shard)?.aged_time));
-        let is_slow = get_time(&executor)?.1 > self.find_median_time()? * MAX_EXECUTOR_RATIO;
+        let times = self.compute_ranking_times();
+        let median = find_median(times.values().copied())?;
+        let get_time = |&shard: &u16| Some((shard, *times.get(&shard)?));
+        let is_slow = get_time(&executor)?.1 > median * MAX_EXECUTOR_RATIO;
         let times = shards.iter().filter_map(get_time);
         let fastest = times.min_by(|left, right| left.1.total_cmp(&right.1))?;
         is_slow.then_some(fastest.0)
@@ -90,14 +109,15 @@ impl CapacityEstimator {
     /// others are forgotten, and count as the fastest when they return, so that they are measured.
     pub(super) fn update_capacities(&mut self, shards: &[u16]) -> Vec<(u16, u32)> {
         self.estimates.retain(|shard, _| shards.contains(shard));
-        let Some((median, round_trip)) = self.find_median_time().zip(self.round_trip_seconds)
-        else {
+        self.stolen_ratios.retain(|shard, _| shards.contains(shard));
+        let times = self.compute_ranking_times();
+        let median = find_median(times.values().copied());
+        let Some((median, round_trip)) = median.zip(self.round_trip_seconds) else {
             return Vec::new();
         };
-        let times = self.estimates.values().map(|it| it.aged_time);
-        let lowest = times.fold(median, f64::min);
+        let lowest = times.values().copied().fold(median, f64::min);
         let compute_capacity = |&shard: &u16| {
-            let time = self.estimates.get(&shard).map_or(lowest, |it| it.aged_time);
+            let time = times.get(&shard).copied().unwrap_or(lowest);
             let time = time.clamp(median / MAX_RATIO, median * MAX_RATIO);
             (
                 shard,
@@ -176,6 +196,24 @@ mod tests {
         let moves = SHARDS.map(|executor| estimator.find_faster_executor(executor, &SHARDS));
         assert_eq!(moves, [Some(2), None, None, None]);
         assert_eq!(estimator.find_faster_executor(0, &[0, 1, 3]), Some(1));
+    }
+
+    #[test]
+    fn unused_shard_stays_slow_while_its_host_steals_time() {
+        let mut estimator = create_estimator(&[2; 4]);
+        estimator.record_stolen_time(3, 100);
+        (0..300).for_each(|_| drop(record_times(&mut estimator, &[2; 3])));
+        assert_eq!(record_times(&mut estimator, &[2; 3])[2..], [3000, 1500]);
+        assert_eq!(estimator.find_faster_executor(3, &SHARDS), Some(0));
+        estimator.record_stolen_time(3, 0);
+        assert_eq!(record_times(&mut estimator, &[2; 3]), [3000; 4]);
+    }
+
+    #[test]
+    fn equal_stolen_time_changes_no_capacity() {
+        let mut estimator = create_estimator(&[2; 4]);
+        (SHARDS.iter()).for_each(|&shard| estimator.record_stolen_time(shard, 150));
+        assert_eq!(record_times(&mut estimator, &[2; 4]), [3000; 4]);
     }
 
     #[test]

@@ -170,6 +170,10 @@ impl Pipeline {
         self.attempts.forecaster.add_subscriber(shard, outbox);
     }
 
+    pub(crate) fn record_stolen_time(&mut self, shard: u16, percent: u16) {
+        self.placer.record_stolen_time(shard, percent);
+    }
+
     /// Repeats the last forecast, which a restarted or disconnected `shard` lacks.
     pub(crate) fn repeat_forecast(&self, shard: u16, outbox: &mut Outbox<Coordinator>) {
         self.attempts.forecaster.repeat_forecast(shard, outbox);

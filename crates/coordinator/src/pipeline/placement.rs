@@ -60,6 +60,10 @@ impl Placer {
         self.capacity_estimator.record_block(&samples, round_trip);
     }
 
+    pub(super) fn record_stolen_time(&mut self, shard: u16, percent: u16) {
+        self.capacity_estimator.record_stolen_time(shard, percent);
+    }
+
     /// Updates what senders are told, given the number of unexecuted final blocks.
     pub(super) fn publish_placement(
         &mut self,

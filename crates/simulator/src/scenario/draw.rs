@@ -188,6 +188,7 @@ impl Scenario {
             has_compact_form: Random::new(seed, 60).draw_bool(0.8),
             client,
             hardware: Hardware {
+                max_stolen_percent: (seed % 7 == 3).then_some(200),
                 core_count: random.choose_item(&[1, 2, 4]),
                 is_host_shared: random.draw_bool(0.3),
                 verification_time: random.choose_item(&[8, 8, 200, 2000].map(micros)),

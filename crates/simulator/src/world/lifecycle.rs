@@ -40,6 +40,7 @@ impl Node {
             blocked_until: Timestamp::ZERO,
             deferred: Vec::new(),
             stalled_time: Duration::ZERO,
+            next_stolen_time_report: Timestamp::ZERO,
             job_stalls: Vec::new(),
             pending_job_count: 0,
             processor: Processor::default(),

@@ -146,6 +146,7 @@ fn describe_message(message: &Message) -> String {
             committed_height,
         } => format!("rules {rules} up to height {committed_height}"),
         Message::DiskProgress => "disk progress".into(),
+        Message::StolenTime { .. } => format!("{message:?}"),
         Message::ForecastRequest | Message::ChainForecast(_) => format!("{message:?}"),
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),

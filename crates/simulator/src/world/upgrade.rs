@@ -14,6 +14,7 @@ fn needs_protocol_7(message: &Message) -> bool {
         | Message::ForecastRequest
         | Message::ChainForecast(_)
         | Message::Divergence(_)
+        | Message::StolenTime { .. }
         | Message::DivergentStatus(..) => true,
         Message::Session(envelope) => match envelope.inspect_content().1 {
             Body::Summary { summary: bytes, .. }
