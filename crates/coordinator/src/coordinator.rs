@@ -7,14 +7,14 @@ mod rounds;
 #[cfg(test)]
 mod scenarios;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
     Build, Input, LiveAttempts, Machine, Message, Metrics, Outbox, ReplicaStatus, RequestId,
     RulesFence, Stage, Timestamp, VotingStatus,
     api::{ApiError, Request, Response},
 };
-use kiroa_types::{ClusterMembers, Header, NodeId, StateVersion, Topology};
+use kiroa_types::{BuildId, ClusterMembers, Header, NodeId, Runtime, StateVersion, Topology};
 
 use self::refusals::DeferredRequest;
 use crate::{
@@ -143,6 +143,13 @@ impl Coordinator {
             self.election.record_stored_commit(version);
         }
         self.stored_commit = version;
+        self
+    }
+
+    /// Sets the `runtime` of this node's executable `build`. Without it, a preloaded block is planned
+    /// only when the shards have summarized it.
+    pub fn with_runtime(mut self, build: BuildId, runtime: Arc<dyn Runtime>) -> Self {
+        (self.pipeline).set_runtime(Build::new(build, &*runtime).id, runtime);
         self
     }
 
@@ -293,6 +300,10 @@ impl Coordinator {
                     );
                 }
                 self.health.record_status(id, status, &self.replicas)
+            }
+            (NodeId::Shard(id), Message::BatchSummary(batch)) if self.led_epoch.is_some() => {
+                self.pipeline.insert_batch_summary(id, batch);
+                return Change::Nothing;
             }
             (NodeId::Shard(id), Message::ForecastRequest) if self.led_epoch.is_some() => {
                 self.pipeline.add_forecast_subscriber(id, outbox)

@@ -352,6 +352,7 @@ impl Node {
                         kiroa_protocol::Build::new(build, &*runtime),
                         settings.coordinator,
                     )
+                    .with_runtime(build, runtime.clone())
                     .with_stored_commit(started.resources.first_commit.stored_version),
                 )
                 .map(|driver| {

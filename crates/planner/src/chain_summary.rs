@@ -28,6 +28,23 @@ fn get_partition(entry: u32) -> usize {
     get_fingerprint(entry) as usize % PARTITION_COUNT
 }
 
+/// Removes the bits of the partition from `entry`.
+#[inline]
+fn shorten_entry(entry: u32) -> u32 {
+    (entry / PARTITION_COUNT as u32) & !MODE_MASK | entry & MODE_MASK
+}
+
+/// Returns the bytes of a summary that precede its entries.
+fn encode_header(access_count: usize, counts: &[usize; PARTITION_COUNT]) -> Vec<u8> {
+    let mut bytes = CHAIN_SUMMARY_TAG.to_vec();
+    append_varint(&mut bytes, access_count as u64);
+    for run in counts.chunk_by(|&first, &second| first == 0 && second == 0) {
+        append_varint(&mut bytes, run[0] as u64);
+        bytes.extend((run[0] == 0).then_some((run.len() - 1) as u8));
+    }
+    bytes
+}
+
 impl SliceClasses {
     /// Takes the fingerprint and the mode of each key of a slice with `access_count` accesses. A key
     /// that is accessed in different modes counts as written.
@@ -53,12 +70,8 @@ impl SliceClasses {
 
     /// Encodes the summary for a [`ChainPlanner`](crate::ChainPlanner).
     pub fn encode_summary(&self) -> Bytes {
-        let (mut bytes, counts) = (CHAIN_SUMMARY_TAG.to_vec(), self.count_keys());
-        append_varint(&mut bytes, self.access_count as u64);
-        for run in counts.chunk_by(|&first, &second| first == 0 && second == 0) {
-            append_varint(&mut bytes, run[0] as u64);
-            bytes.extend((run[0] == 0).then_some((run.len() - 1) as u8));
-        }
+        let counts = self.count_keys();
+        let mut bytes = encode_header(self.access_count, &counts);
         let mut end = bytes.len();
         let mut offsets = counts.map(|count| {
             end += count * ENTRY_BYTES;
@@ -66,10 +79,9 @@ impl SliceClasses {
         });
         bytes.resize(end, 0);
         for &entry in &self.entries {
-            let short_entry = (entry / PARTITION_COUNT as u32) & !MODE_MASK | entry & MODE_MASK;
             let offset = &mut offsets[get_partition(entry)];
             bytes[*offset..][..ENTRY_BYTES]
-                .copy_from_slice(&short_entry.to_le_bytes()[..ENTRY_BYTES]);
+                .copy_from_slice(&shorten_entry(entry).to_le_bytes()[..ENTRY_BYTES]);
             *offset += ENTRY_BYTES;
         }
         bytes.into()
@@ -81,6 +93,14 @@ pub(crate) struct ChainSummary {
     /// The index of each partition's first entry, and then the number of entries.
     starts: [u32; PARTITION_COUNT + 1],
     entries: Bytes,
+    access_count: usize,
+}
+
+/// A further entry for a summary.
+pub(crate) struct Insertion {
+    pub(crate) entry: u32,
+    /// The number of present entries of its partition that precede it.
+    pub(crate) rank: u32,
 }
 
 /// Returns the number of accesses that `bytes` declare and the rest, if they claim to be a chain's
@@ -118,7 +138,40 @@ impl ChainSummary {
             return Err("the entry counts differ from the number of entries");
         }
         let entries = bytes.slice(bytes.len() - rest.len()..);
-        Ok(Self { starts, entries })
+        Ok(Self {
+            starts,
+            entries,
+            access_count,
+        })
+    }
+
+    /// Encodes this summary with `insertions`, which are in the order of their keys. Returns `None`
+    /// if a rank is out of range, or an inserted class would occur twice.
+    pub(crate) fn insert_entries(&self, mut insertions: Vec<Insertion>) -> Option<Bytes> {
+        let mut counts = std::array::from_fn(|partition| self.iter_entries(partition).len());
+        for (index, &Insertion { entry, rank }) in insertions.iter().enumerate() {
+            let partition = get_partition(entry);
+            let mut present = self.iter_entries(partition);
+            if rank as usize > present.len()
+                || present.any(|it| get_fingerprint(it) == get_fingerprint(shorten_entry(entry)))
+                || (insertions[..index].iter())
+                    .any(|it| get_fingerprint(it.entry) == get_fingerprint(entry))
+            {
+                return None;
+            }
+            counts[partition] += 1;
+        }
+        insertions.sort_by_key(|it| (get_partition(it.entry), it.rank));
+        let (mut bytes, mut copied_end) = (encode_header(self.access_count, &counts), 0);
+        bytes.reserve_exact(self.entries.len() + insertions.len() * ENTRY_BYTES);
+        for Insertion { entry, rank } in insertions {
+            let offset = (self.starts[get_partition(entry)] + rank) as usize * ENTRY_BYTES;
+            bytes.extend_from_slice(&self.entries[copied_end..offset]);
+            bytes.extend_from_slice(&shorten_entry(entry).to_le_bytes()[..ENTRY_BYTES]);
+            copied_end = offset;
+        }
+        bytes.extend_from_slice(&self.entries[copied_end..]);
+        Some(bytes.into())
     }
 
     pub(crate) fn count_entries(&self) -> usize {

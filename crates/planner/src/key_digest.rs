@@ -3,7 +3,11 @@
 //! These refer to keys by position, so a host that declares other keys must not use them. From
 //! protocol 7 on they may begin with [`KEY_DIGEST_TAG`] and a [`KeyDigest`] as a little-endian `u64`.
 
+use std::hash::{BuildHasher, Hasher};
+
 use bytes::Bytes;
+use foldhash::quality::FixedState;
+use kiroa_types::Key;
 
 /// The first protocol version that has key digests.
 pub const KEY_DIGEST_PROTOCOL_VERSION: u16 = 7;
@@ -14,6 +18,18 @@ const KEY_DIGEST_TAG: [u8; 4] = [0xff, 0xff, 0xff, 0xfe];
 /// A digest of declared keys and modes in their order. Only processes of one build compare them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyDigest(pub u64);
+
+impl KeyDigest {
+    /// Adds `key` with `index` to the digest, or removes it again. A placeholder can thus be replaced
+    /// without the other keys.
+    #[inline]
+    pub fn toggle_key(&mut self, index: u32, key: &Key) {
+        let mut hasher = FixedState::default().build_hasher();
+        hasher.write_u32(index);
+        hasher.write(&key.0);
+        self.0 ^= hasher.finish();
+    }
+}
 
 /// Returns `payload` with `digest`, if there is one.
 pub fn attach_key_digest(digest: Option<KeyDigest>, payload: Bytes) -> Bytes {

@@ -16,6 +16,7 @@ mod ownership;
 mod plan;
 mod program;
 mod summary;
+mod unordered_summary;
 mod window_buffer;
 mod window_index;
 
@@ -27,5 +28,6 @@ pub use key_digest::{KEY_DIGEST_PROTOCOL_VERSION, KeyDigest, attach_key_digest, 
 pub use plan::{Plan, PlanError, plan_block};
 pub use program::{Deferral, Export, Program, ProgramError, RELOCATION_ROUND, TaskId};
 pub use summary::{check_access_count, encode_oversized_summary, encode_summary, is_valid_summary};
+pub use unordered_summary::{bind_unordered_summary, encode_unordered_summary};
 pub use window_buffer::{WindowQueue, ZeroedArray};
 pub use window_index::MAX_WINDOW_ENTRIES;

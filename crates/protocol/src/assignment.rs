@@ -1,6 +1,7 @@
 //! Where the slices of an attempt execute.
 
-use kiroa_types::{BlockContext, Hash};
+use bytes::Bytes;
+use kiroa_types::{BlockContext, BuildId, Hash};
 use serde::{Deserialize, Serialize};
 
 /// The slice index that names a chain's serial executor.
@@ -92,4 +93,23 @@ pub struct ChainForecast {
     pub seed: Hash,
     /// The expected [`ChainAssignment::executor`].
     pub executor: u16,
+}
+
+/// The summary of a preloaded batch. It is a function of the batch, the seed and the build.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchSummary {
+    /// The batch's [`SlicePlacement::run_digest`].
+    pub run_digest: Hash,
+    /// Its number of transactions.
+    pub transaction_count: u32,
+    /// Its [`SlicePlacement::is_whole_batch`].
+    pub is_whole_batch: bool,
+    /// Its size in a block.
+    pub run_bytes: u32,
+    /// The seed of the fingerprints.
+    pub seed: Hash,
+    /// The build that declared the accesses.
+    pub build: BuildId,
+    /// The planner's unordered summary.
+    pub summary: Bytes,
 }

@@ -143,6 +143,8 @@ pub enum Message {
         /// In percent of the time for which its cores ran.
         percent: u16,
     },
+    /// Shard to its leader, for the seed of a [`Message::ChainForecast`]. It only fills a cache.
+    BatchSummary(crate::BatchSummary),
 }
 
 impl From<Envelope> for Message {
@@ -175,6 +177,7 @@ impl Message {
             }) if leadership.live_attempts.attempts.is_empty() => false,
             Self::DiskProgress | Self::ForecastRequest | Self::ChainForecast(_) => false,
             Self::StolenTime { .. } => false,
+            Self::BatchSummary(_) => false,
             _ => !self.is_poll(),
         }
     }
@@ -201,6 +204,7 @@ impl Message {
         FIXED_BYTES
             + match self {
                 Self::Session(envelope) => envelope.estimate_bytes(),
+                Self::BatchSummary(batch) => batch.summary.len(),
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) | Self::OpenBuckets { buckets: bytes, .. } => bytes.len(),
                 Self::StoreKeys(keys) | Self::OpenKeys { keys, .. } => keys.as_bytes().len(),

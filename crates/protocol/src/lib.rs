@@ -27,7 +27,7 @@ mod trace;
 mod voter_answer;
 
 pub use assignment::{
-    Assignment, Backup, ChainAssignment, ChainForecast, SERIAL_SLICE, SlicePlacement,
+    Assignment, Backup, BatchSummary, ChainAssignment, ChainForecast, SERIAL_SLICE, SlicePlacement,
 };
 pub use backlog::Backlogs;
 pub use control::{

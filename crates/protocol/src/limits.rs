@@ -114,6 +114,7 @@ impl Message {
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }
             | Self::StoreKeys(_)
+            | Self::BatchSummary(_)
             | Self::ForecastRequest
             | Self::ChainForecast(_)
             | Self::CatchUp(_)
@@ -131,6 +132,10 @@ impl Body {
     pub(crate) fn is_within_limits(&self) -> bool {
         match self {
             Self::Assign(assignment) => check_assignment(assignment),
+            Self::AssignSummarized {
+                assignment,
+                summarized_slices,
+            } => check_assignment(assignment) && summarized_slices.len() <= MAX_SLICES,
             Self::Output(output) => output.receipts.len() <= MAX_BLOCK_TRANSACTIONS,
             _ => true,
         }

@@ -86,6 +86,14 @@ pub enum Body {
     /// Shard to every replica of a partition: a slice's output, even if it is empty. Several
     /// shards may send the same slice's output; the copies must unpack to equal contributions.
     Output(crate::PackedContribution),
+    /// Replaces [`Self::Assign`] from protocol 7 on, if the coordinator has derived summaries from
+    /// [`Message::BatchSummary`](crate::Message::BatchSummary).
+    AssignSummarized {
+        /// The assignment.
+        assignment: Assignment,
+        /// The slices whose first host sends no summary.
+        summarized_slices: Vec<u16>,
+    },
 }
 
 /// A run outside any session. The shard derives its digest and verifies its signatures, which needs
@@ -186,7 +194,9 @@ impl Body {
     /// one repeats the other.
     pub(crate) fn describe_identity(&self) -> (&'static str, [u16; 3]) {
         match self {
-            Self::Assign(assignment) => ("assign", [0, 0, assignment.backups.len() as u16]),
+            Self::Assign(assignment) | Self::AssignSummarized { assignment, .. } => {
+                ("assign", [0, 0, assignment.backups.len() as u16])
+            }
             Self::Verified { slice, .. } => ("verified", [*slice, 0, 0]),
             Self::Summary { slice, .. } => ("summary", [*slice, 0, 0]),
             Self::Program { slice, .. } => ("program", [*slice, 0, 0]),
@@ -210,7 +220,7 @@ impl Body {
     /// Returns the approximate encoded size.
     pub(crate) fn estimate_bytes(&self) -> usize {
         match self {
-            Self::Assign(assignment) => {
+            Self::Assign(assignment) | Self::AssignSummarized { assignment, .. } => {
                 size_of_val(&assignment.placements[..]) + size_of_val(&assignment.backups[..])
             }
             Self::Summary { summary: bytes, .. }

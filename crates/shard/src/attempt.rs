@@ -282,6 +282,8 @@ pub(crate) struct Attempt {
     /// may be parked, and a hedge would only be parked too.
     is_read_version_staged: bool,
     pub(crate) is_parent_committed: bool,
+    /// The slices whose summary the coordinator does not need from this shard.
+    pub(crate) summarized_slices: Vec<u16>,
 }
 
 impl Attempt {
@@ -509,7 +511,9 @@ impl Attempt {
                 summary,
                 run_bytes: state.run.as_ref().map_or(0, |run| run.run_bytes),
             };
-            scope.send_body(scope.get_coordinator(), body);
+            if !self.summarized_slices.contains(&slice) {
+                scope.send_body(scope.get_coordinator(), body);
+            }
             scope.record_stage(Stage::Summarized);
         }
         for (partition, keys) in (0..).zip(std::mem::take(&mut progress.reads)) {

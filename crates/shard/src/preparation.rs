@@ -1,5 +1,5 @@
 //! The work on a preloaded batch that needs neither its block nor any state: its access sets, and
-//! the transfer of its keys to the replicas. See `journal/preparation.md`.
+//! the transfer of its keys to the replicas and of its summary to the leader. See `journal/preparation.md`.
 
 use std::{
     collections::BTreeSet,
@@ -8,8 +8,11 @@ use std::{
 };
 
 use kiroa_planner::Fingerprinter;
-use kiroa_protocol::{DigestCache, JobClass, Message, Outbox};
-use kiroa_types::{Hash, KeyList, NodeId, Partitioning, Runtime};
+use kiroa_protocol::{BatchSummary, DigestCache, JobClass, Message, Outbox, get_epoch_owner};
+use kiroa_types::{
+    BuildId, Hash, KeyList, NodeId, Partitioning, Runtime,
+    limits::{MAX_LIVE_SESSIONS, MAX_SLICES},
+};
 
 use crate::{
     Shard, ShardCompletion, ShardOptions, UnorderedDeclaration, attempt::Environment,
@@ -28,6 +31,11 @@ pub(crate) struct PreparedBatch {
     pub(crate) declaration: Arc<UnorderedDeclaration>,
     /// By partition; `None` if the keys are too few to be worth a message.
     pub(crate) stored_keys: Vec<Option<StoredKeys>>,
+    transaction_count: u32,
+    is_whole_batch: bool,
+    run_bytes: u32,
+    /// The seed of the last summary that was started.
+    summary_seed: Option<Hash>,
 }
 
 enum Preparation {
@@ -45,12 +53,17 @@ pub(crate) struct PreparationCompletion {
     batch: Option<Box<PreparedBatch>>,
 }
 
+/// The result of a summary's job.
+pub(crate) struct SummaryCompletion(Option<BatchSummary>);
+
 /// The preparations by the digest of their batch. Each is a function of that batch alone, and serves
 /// the first slice that names it.
 pub(crate) struct Preparations {
     cache: DigestCache<Preparation>,
     /// The finished preparations whose keys the replicas lack.
     unsent: BTreeSet<Hash>,
+    /// Whether a batch may have something to send.
+    is_pass_due: bool,
     partitioning: Partitioning,
     min_stored_key_count: usize,
 }
@@ -79,6 +92,10 @@ fn prepare_batch(
     Some(PreparedBatch {
         stored_keys: lists.map(describe_keys).collect(),
         declaration: Arc::new(declaration),
+        transaction_count: run.transactions.len() as u32,
+        is_whole_batch: run.is_whole_batch,
+        run_bytes: run.run_bytes,
+        summary_seed: None,
     })
 }
 
@@ -88,6 +105,7 @@ impl Preparations {
             // Access sets and keys take about twice the bytes of their transactions.
             cache: DigestCache::new(options.max_preloaded_bytes.saturating_mul(2)),
             unsent: BTreeSet::new(),
+            is_pass_due: false,
             partitioning,
             min_stored_key_count: options.min_stored_key_count,
         }
@@ -154,6 +172,7 @@ impl Preparations {
         self.cache
             .insert_value(digest, Preparation::Finished(batch), byte_count);
         self.unsent.insert(digest);
+        self.request_pass();
         if self.unsent.len() > MAX_UNSENT_COUNT
             && let Some(dropped) = self.unsent.pop_first()
         {
@@ -169,12 +188,83 @@ impl Preparations {
         })
     }
 
-    pub(crate) fn has_unsent_keys(&self) -> bool {
-        !self.unsent.is_empty()
+    pub(crate) fn request_pass(&mut self) {
+        self.is_pass_due = self.cache.byte_count() > 0;
+    }
+
+    pub(crate) fn is_pass_due(&self) -> bool {
+        self.is_pass_due
+    }
+
+    /// Lists the digests of the newest batches, as many as one block can have. Only those are worked
+    /// on again after a change, because the others may never be ordered.
+    fn list_recent_digests(&self) -> Vec<Hash> {
+        Vec::from_iter(self.iter_batches().take(MAX_SLICES).map(|it| it.0))
+    }
+
+    /// Starts to summarize the batches that have no summary with the forecast's seed.
+    pub(crate) fn start_summaries(
+        &mut self,
+        (build, committed_height): (BuildId, u64),
+        environment: &Environment,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        let Some(seed) = environment.forecast.map(|forecast| forecast.seed) else {
+            return;
+        };
+        // After every live block, and before the signatures of unordered batches.
+        let height = committed_height.saturating_add(MAX_LIVE_SESSIONS as u64);
+        for run_digest in self.list_recent_digests() {
+            let Some(Preparation::Finished(batch)) = self.cache.get_mut(&run_digest) else {
+                continue;
+            };
+            if batch.summary_seed.replace(seed) == Some(seed) {
+                continue;
+            }
+            let declaration = Arc::downgrade(&batch.declaration);
+            let (transaction_count, is_whole_batch, run_bytes) = (
+                batch.transaction_count,
+                batch.is_whole_batch,
+                batch.run_bytes,
+            );
+            outbox.run_job(JobClass::Bulk { height }, move || {
+                let summary = (declaration.upgrade())
+                    .and_then(|it| it.encode_summary(&Fingerprinter::new(&seed)));
+                let batch = summary.map(|summary| BatchSummary {
+                    run_digest,
+                    transaction_count,
+                    is_whole_batch,
+                    run_bytes,
+                    seed,
+                    build,
+                    summary,
+                });
+                ShardCompletion(Completion::Summarized(SummaryCompletion(batch)))
+            });
+        }
+    }
+
+    /// Sends the result of a job to the leader, unless a slice has started or the seed has changed.
+    pub(crate) fn send_summary(
+        &mut self,
+        SummaryCompletion(batch): SummaryCompletion,
+        environment: &Environment,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        if let Some((batch, forecast)) = batch.zip(environment.forecast)
+            && batch.seed == forecast.seed
+            && self.cache.get_mut(&batch.run_digest).is_some()
+        {
+            outbox.send_message(
+                get_epoch_owner(forecast.epoch),
+                Message::BatchSummary(batch),
+            );
+        }
     }
 
     /// Sends the keys of the finished preparations to every reachable replica.
     pub(crate) fn send_keys(&mut self, environment: &Environment, outbox: &mut Outbox<Shard>) {
+        self.is_pass_due = false;
         for digest in std::mem::take(&mut self.unsent) {
             let Some(Preparation::Finished(batch)) = self.cache.get_mut(&digest) else {
                 continue;

@@ -19,7 +19,7 @@ use crate::{
     intake::{Intake, RunCompletion},
     path_probes::{PathProbes, ProbeCompletion},
     prefetch::HedgePolicy,
-    preparation::PreparationCompletion,
+    preparation::{PreparationCompletion, SummaryCompletion},
     serial_host::{SerialCompletion, SerialHost},
     verification::VerifiedChunk,
 };
@@ -48,6 +48,7 @@ pub(crate) enum Completion {
     Verdicts(VerifiedChunk),
     Run(RunCompletion),
     Prepared(PreparationCompletion),
+    Summarized(SummaryCompletion),
     Probe(ProbeCompletion),
 }
 
@@ -171,6 +172,7 @@ impl Shard {
             && (self.environment.forecast).is_none_or(|it| it.revision < forecast.revision)
         {
             self.environment.forecast = Some(forecast);
+            self.intake.preparations.request_pass();
         }
     }
 
@@ -267,6 +269,18 @@ impl Shard {
             outbox,
         };
         let coordinator = scope.get_coordinator();
+        let body = match body {
+            Body::AssignSummarized {
+                assignment,
+                mut summarized_slices,
+            } if from == coordinator => {
+                // A backup's summary is compared with the coordinator's.
+                summarized_slices.retain(|&it| assignment.iter_hosts(it).next() == Some(self.id));
+                state.summarized_slices = summarized_slices;
+                Body::Assign(assignment)
+            }
+            body => body,
+        };
         match body {
             // One block's output comes from one build, with the rules of its height (P1).
             Body::Assign(assignment)
@@ -335,6 +349,9 @@ impl Shard {
                 self.intake.preparations.handle_completion(completion);
                 self.request_forecast(outbox);
             }
+            Completion::Summarized(completion) => {
+                (self.intake.preparations).send_summary(completion, &self.environment, outbox)
+            }
             Completion::Run(completion) => {
                 let response = (self.intake.finish_parsing(completion))
                     .map(|(height, run)| self.handle_run(now, Some(height), &run, outbox));
@@ -343,8 +360,9 @@ impl Shard {
         }
     }
 
-    /// Sends the keys of preloaded batches, unless a final block's messages could queue behind them.
-    fn send_prepared_keys(&mut self, outbox: &mut Outbox<Self>) {
+    /// Sends the keys and summaries of preloaded batches, unless a final block's messages could queue
+    /// behind them.
+    fn send_preparations(&mut self, outbox: &mut Outbox<Self>) {
         let is_executing = |(live, attempt): (&LiveAttempt, &Attempt)| {
             live.is_final
                 && attempt
@@ -352,7 +370,12 @@ impl Shard {
                     .any(|(_, it)| it != SliceProgress::Finished)
         };
         let preparations = &mut self.intake.preparations;
-        if preparations.has_unsent_keys() && !self.fence.iter_states().any(is_executing) {
+        if preparations.is_pass_due() && !self.fence.iter_states().any(is_executing) {
+            preparations.start_summaries(
+                (self.build.id, self.committed.height),
+                &self.environment,
+                outbox,
+            );
             preparations.send_keys(&self.environment, outbox);
         }
     }
@@ -529,7 +552,7 @@ impl Machine for Shard {
             }
             Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
         }
-        self.send_prepared_keys(outbox);
+        self.send_preparations(outbox);
         let meter = &mut self.environment.verification_meter;
         meter.set_busy(now, self.intake.is_verifying());
     }

@@ -18,7 +18,7 @@ pub(crate) struct Verification {
     pub(crate) transactions: Arc<[Bytes]>,
     /// The size of the run as its block holds it, with the length prefix of a batch that it starts.
     pub(crate) run_bytes: u32,
-    is_whole_batch: bool,
+    pub(crate) is_whole_batch: bool,
     /// Approximate memory retained.
     pub(crate) byte_count: usize,
     chunk_size: usize,

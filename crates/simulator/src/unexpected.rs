@@ -47,7 +47,9 @@ fn build_values(count: usize) -> ValueList {
 /// Changes `body` so that using it would give a wrong result.
 fn corrupt_content(mut body: Body) -> Body {
     match &mut body {
-        Body::Assign(assignment) => assignment.context.fee_recipient[0] ^= 1,
+        Body::Assign(assignment) | Body::AssignSummarized { assignment, .. } => {
+            assignment.context.fee_recipient[0] ^= 1
+        }
         Body::ReadReply {
             values: Ok(values), ..
         } => *values = build_values(values.len()),
@@ -92,7 +94,9 @@ fn corrupt_content(mut body: Body) -> Body {
 /// Changes `body` so that its receiver can tell that it is invalid.
 fn break_shape(mut body: Body) -> Body {
     match &mut body {
-        Body::Assign(assignment) => assignment.placements.clear(),
+        Body::Assign(assignment) | Body::AssignSummarized { assignment, .. } => {
+            assignment.placements.clear()
+        }
         Body::ReadReply { values, .. } => {
             *values = Ok(build_values(
                 values.as_ref().map_or(10_000, |values| values.len() + 1),
@@ -112,7 +116,7 @@ fn break_shape(mut body: Body) -> Body {
 
 fn set_slice(mut body: Body, index: u16) -> Body {
     match &mut body {
-        Body::Assign(assignment) => {
+        Body::Assign(assignment) | Body::AssignSummarized { assignment, .. } => {
             (assignment.placements.iter_mut()).for_each(|placement| placement.shard = index)
         }
         Body::Summary { slice, .. }

@@ -28,7 +28,9 @@ pub(super) struct Attempt {
     run_bytes: BTreeMap<u16, u32>,
     /// By slice, once planned. Backups need them again.
     programs: Vec<Bytes>,
-    /// The hosts that sent a summary, and thus hold the slice's run.
+    /// The slices whose summary was derived from that of their batch.
+    summarized_slices: Vec<u16>,
+    /// The hosts that have shown in this attempt that they hold the slice's run.
     run_holders: BTreeSet<(u16, u16)>,
     /// When the first host of each slice finished its verification.
     verified_at: BTreeMap<u16, Timestamp>,
@@ -52,6 +54,7 @@ impl Attempt {
             key_digests: BTreeMap::new(),
             run_bytes: BTreeMap::new(),
             programs: Vec::new(),
+            summarized_slices: Vec::new(),
             run_holders: BTreeSet::new(),
             verified_at: BTreeMap::new(),
             transaction_times: BTreeMap::new(),
@@ -126,17 +129,24 @@ impl Attempt {
         self.run_requests.insert((slice, request.shard), request);
     }
 
-    /// Records the `summary` of `slice` from its host `shard`. Returns the summary of another host
-    /// if that differs.
+    /// Tells the first host of `slice` to send no summary. That host may have lost the batch since it
+    /// summarized it, so only its verification shows that it holds the run.
+    pub(super) fn mark_summarized(&mut self, slice: u16) {
+        self.summarized_slices.push(slice);
+    }
+
+    pub(super) fn record_run_holder(&mut self, slice: u16, shard: u16) {
+        self.run_holders.insert((slice, shard));
+        self.run_requests.remove(&(slice, shard));
+    }
+
+    /// Records a `summary` of `slice`. Returns the summary of another host if that differs.
     pub(super) fn record_summary(
         &mut self,
         slice: u16,
-        shard: u16,
         (key_digest, summary): (Option<KeyDigest>, &Bytes),
     ) -> Option<&Bytes> {
         self.key_digests.entry(slice).or_insert(key_digest);
-        self.run_holders.insert((slice, shard));
-        self.run_requests.remove(&(slice, shard));
         let first = &*self.summaries.entry(slice).or_insert(summary.clone());
         (first != summary).then_some(first)
     }
@@ -165,6 +175,9 @@ impl Attempt {
         transaction_nanoseconds: u32,
     ) {
         if self.assignment.iter_hosts(slice).next() == Some(shard) {
+            if self.summarized_slices.contains(&slice) {
+                self.record_run_holder(slice, shard);
+            }
             self.verified_at.entry(slice).or_insert(now);
             let time = Duration::from_nanos(transaction_nanoseconds.into());
             self.transaction_times.insert(slice, time);
@@ -263,7 +276,14 @@ impl Attempt {
 
     pub(super) fn send_assignment(&self, outbox: &mut Outbox<Coordinator>) {
         for shard in self.list_shards() {
-            let body = Body::Assign(self.assignment.clone());
+            let assignment = self.assignment.clone();
+            let body = match self.summarized_slices.clone() {
+                slices if slices.is_empty() => Body::Assign(assignment),
+                summarized_slices => Body::AssignSummarized {
+                    assignment,
+                    summarized_slices,
+                },
+            };
             outbox.send_message(NodeId::Shard(shard), Envelope::new(self.get_tag(), body));
         }
     }

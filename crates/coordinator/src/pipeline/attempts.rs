@@ -15,6 +15,7 @@ use kiroa_types::{AttemptId, BuildId, Hash, NodeId, SessionId, StateVersion};
 
 use super::{
     attempt::Attempt,
+    batch_summaries::{BatchSummaries, SliceSummary},
     chain::{Chain, Plans},
     forecast::Forecaster,
     sessions::{Session, Sessions},
@@ -69,6 +70,10 @@ pub(super) struct Attempts {
     planning_jobs: BTreeMap<(u64, u64), Timestamp>,
     /// The attempts whose assignment has changed since it was sent.
     unsent: BTreeSet<SessionId>,
+    /// The first attempts of blocks that may have preloaded batches, until [`Self::apply_batch_summaries`].
+    preloaded_sessions: Vec<SessionId>,
+    summary_hit_count: u64,
+    summary_miss_count: u64,
     retry_count: u64,
     relocated_count: u64,
 }
@@ -80,6 +85,8 @@ impl Attempts {
             fence: std::mem::take(&mut self.fence),
             epoch,
             forecaster: Forecaster::new(epoch, incarnation),
+            summary_hit_count: self.summary_hit_count,
+            summary_miss_count: self.summary_miss_count,
             retry_count: self.retry_count,
             relocated_count: self.relocated_count,
             ..Self::default()
@@ -238,10 +245,42 @@ impl Attempts {
         if self.retired.remove(&id).is_some() {
             self.retry_count += 1;
             tracing::info!(height = id.height, base_version = %id.base_version, block_hash = %id.block_hash, sequence = live.attempt.sequence, "retrying the block");
+        } else if chain_id.is_some()
+            && self.forecaster.has_subscribers()
+            && !matches!(session.block().source, RunSource::Coordinator(_))
+        {
+            self.preloaded_sessions.push(id);
         }
         self.unsent.insert(id);
         let entry = self.live.entry(id);
         entry.or_insert(Attempt::new(now, live, assignment))
+    }
+
+    /// Gives each new attempt of a preloaded block the summaries that `batch_summaries` has for it.
+    /// A retry gets none, because one of them may have caused it.
+    pub(super) fn apply_batch_summaries(
+        &mut self,
+        batch_summaries: &mut BatchSummaries,
+    ) -> Vec<Event> {
+        let mut events = Vec::new();
+        for session in std::mem::take(&mut self.preloaded_sessions) {
+            let Some(attempt) = self.live.get_mut(&session) else {
+                continue;
+            };
+            for (slice, placement) in (0..).zip(attempt.assignment().placements.clone()) {
+                let Some(summary) = batch_summaries.take_summary(attempt, &placement) else {
+                    self.summary_miss_count += u64::from(placement.is_whole_batch);
+                    continue;
+                };
+                self.summary_hit_count += 1;
+                attempt.mark_summarized(slice);
+                if let Some(event) = accept_summary(attempt, (slice, placement.shard), summary) {
+                    events.push(event);
+                    break;
+                }
+            }
+        }
+        events
     }
 
     /// Retires the attempt of `session`. In a chain, every descendant has used its changes, and
@@ -361,36 +400,21 @@ impl Attempts {
                 summary,
                 run_bytes,
             } if slice != SERIAL_SLICE && assignment.is_host(slice, shard) => {
-                if let Err(error) = attempt.record_run_size(slice, run_bytes) {
-                    return Some(Event::Refused(session, error));
-                }
-                let was_complete = attempt.iter_unsummarized_slices().next().is_none();
                 let (key_digest, summary) = split_key_digest(&summary);
-                if let Some(first) = attempt.record_summary(slice, shard, (key_digest, &summary)) {
-                    // A retry could run on the faulty host alone and commit its result (P1). A
-                    // malformed copy is no result, and must not stop commits (P5).
-                    let height = session.height;
-                    return Some(
-                        match is_valid_summary(first) && is_valid_summary(&summary) {
-                            true => Event::Diverged {
-                                height,
-                                slice,
-                                shard,
-                            },
-                            false => report_failure(slice, SliceFailure::Divergence),
-                        },
-                    );
-                }
-                if let Err(error) = attempt.check_access_count() {
-                    return Some(Event::Refused(session, error));
-                }
-                let summaries = attempt.collect_summaries().filter(|_| !was_complete)?;
-                if attempt.live().chain_id.is_none() {
+                let summary = SliceSummary {
+                    key_digest,
+                    summary,
+                    run_bytes,
+                };
+                attempt.record_run_holder(slice, shard);
+                let event = accept_summary(attempt, (slice, shard), summary)?;
+                if matches!(event, Event::Confirmed(_)) && attempt.live().chain_id.is_none() {
+                    let summaries = attempt.collect_summaries()?;
                     let create_plans =
                         move || (None, vec![(tag, plan_block(&summaries, max_hops))]);
                     self.run_planning_job(now, tag.attempt.sequence, create_plans, outbox);
                 }
-                Some(Event::Confirmed(session))
+                Some(event)
             }
             Body::Verified {
                 slice,
@@ -477,7 +501,9 @@ impl Attempts {
                     return Some(Event::Failed {
                         session: tag.session,
                         slice,
-                        shard: attempt.iter_run_holders(slice).next()?,
+                        shard: (attempt.iter_run_holders(slice))
+                            .chain(attempt.assignment().iter_hosts(slice))
+                            .next()?,
                         failure: SliceFailure::InvalidInput,
                     });
                 }
@@ -497,8 +523,55 @@ impl Attempts {
             "Transactions planned on another slice than their own, outside chains.",
             self.relocated_count,
         );
+        metrics.add_counter(
+            "batch_summary_hits",
+            "Slices of preloaded blocks that were planned from a summary sent before the block.",
+            self.summary_hit_count,
+        );
+        metrics.add_counter(
+            "batch_summary_misses",
+            "Slices of whole batches that had no such summary, while shards prepared batches.",
+            self.summary_miss_count,
+        );
         self.fence.collect_metrics(metrics);
     }
+}
+
+/// Records the `summary` of `slice` from its host `shard`.
+fn accept_summary(
+    attempt: &mut Attempt,
+    (slice, shard): (u16, u16),
+    summary: SliceSummary,
+) -> Option<Event> {
+    let session = attempt.live().session;
+    if let Err(error) = attempt.record_run_size(slice, summary.run_bytes) {
+        return Some(Event::Refused(session, error));
+    }
+    let was_complete = attempt.iter_unsummarized_slices().next().is_none();
+    if let Some(first) = attempt.record_summary(slice, (summary.key_digest, &summary.summary)) {
+        // A retry could run on the faulty host alone and commit its result (P1). A malformed copy is
+        // no result, and must not stop commits (P5).
+        return Some(
+            match is_valid_summary(first) && is_valid_summary(&summary.summary) {
+                true => Event::Diverged {
+                    height: session.height,
+                    slice,
+                    shard,
+                },
+                false => Event::Failed {
+                    session,
+                    slice,
+                    shard,
+                    failure: SliceFailure::Divergence,
+                },
+            },
+        );
+    }
+    if let Err(error) = attempt.check_access_count() {
+        return Some(Event::Refused(session, error));
+    }
+    let is_complete = attempt.iter_unsummarized_slices().next().is_none();
+    (is_complete && !was_complete).then_some(Event::Confirmed(session))
 }
 
 /// Digests everything that, with the session, determines an attempt's messages. Placement is not

@@ -40,10 +40,14 @@ impl Forecaster {
     pub(super) fn take_seed(&mut self, chains_per_seed: usize) -> Hash {
         let seed = self.seed;
         self.chain_count += 1;
-        if self.subscribers.is_empty() || self.chain_count >= chains_per_seed {
+        if !self.has_subscribers() || self.chain_count >= chains_per_seed {
             (self.seed, self.chain_count) = (Hash::digest_parts(&[&self.secret.0, &seed.0]), 0);
         }
         seed
+    }
+
+    pub(super) fn has_subscribers(&self) -> bool {
+        !self.subscribers.is_empty()
     }
 
     /// Sends `shard` the forecasts for the rest of the epoch.

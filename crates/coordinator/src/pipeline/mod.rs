@@ -2,6 +2,7 @@
 
 mod attempt;
 mod attempts;
+mod batch_summaries;
 mod bottlenecks;
 mod capacity;
 mod chain;
@@ -16,17 +17,18 @@ mod stall;
 mod start;
 mod stragglers;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
-    Envelope, LiveAttempts, Metrics, Outbox, SliceFailure, Stage, Timestamp,
+    BatchSummary, Envelope, LiveAttempts, Metrics, Outbox, SliceFailure, Stage, Timestamp,
     api::{ApiError, Placement, RunSource, SubmittedBlock},
 };
-use kiroa_types::{NodeId, SessionId, StateVersion};
+use kiroa_types::{BuildId, NodeId, Runtime, SessionId, StateVersion};
 
 use self::{
     attempt::Attempt,
     attempts::{Attempts, Event},
+    batch_summaries::BatchSummaries,
     placement::Placer,
     recovery::Recovery,
     stall::describe_stall,
@@ -72,6 +74,7 @@ pub(crate) struct Pipeline {
     incarnation: u64,
     sessions: Sessions,
     attempts: Attempts,
+    batch_summaries: BatchSummaries,
     window: Window,
     placer: Placer,
     recovery: Recovery,
@@ -95,6 +98,7 @@ impl Pipeline {
             incarnation,
             sessions: Sessions::default(),
             attempts: Attempts::default(),
+            batch_summaries: BatchSummaries::default(),
             window: Window::default(),
             placer: Placer::default(),
             recovery: Recovery::new(&options, incarnation),
@@ -112,6 +116,7 @@ impl Pipeline {
     pub(crate) fn start_epoch(&mut self, epoch: u64) {
         self.sessions = Sessions::default();
         self.attempts.start_epoch(epoch, self.incarnation);
+        self.batch_summaries.clear_summaries();
         self.recovery.clear();
         self.window = Window::default();
         self.is_eviction_requested = false;
@@ -164,6 +169,14 @@ impl Pipeline {
     /// Returns the shards that the next heartbeat round must ask for their status.
     pub(crate) fn take_polled_shards(&mut self) -> BTreeSet<u16> {
         self.recovery.take_polled_shards()
+    }
+
+    pub(crate) fn set_runtime(&mut self, build: BuildId, runtime: Arc<dyn Runtime>) {
+        self.batch_summaries.set_runtime(build, runtime);
+    }
+
+    pub(crate) fn insert_batch_summary(&mut self, shard: u16, batch: BatchSummary) {
+        self.batch_summaries.insert_summary(shard, batch);
     }
 
     pub(crate) fn add_forecast_subscriber(&mut self, shard: u16, outbox: &mut Outbox<Coordinator>) {
@@ -457,14 +470,7 @@ impl Pipeline {
             }
             self.apply_alternatives();
             (self.sessions).set_window_bytes(context.replicas.find_window_bytes());
-            let parts = (&mut self.attempts, &mut self.placer);
-            let content_errors = start_attempts(
-                (&self.sessions, &self.window),
-                parts,
-                &self.options,
-                context,
-            );
-            self.report_content_errors(content_errors);
+            while self.start_attempts(context) {}
             (self.recovery).update_watches(context.now, &self.sessions, &self.attempts);
         } else {
             self.recovery.clear();
@@ -504,6 +510,23 @@ impl Pipeline {
         if let Some(executor) = self.placer.select_executor(&selection, &self.options) {
             (self.attempts.forecaster).announce_forecast(executor, context.outbox);
         }
+    }
+
+    /// Starts attempts, and gives them the summaries of their preloaded batches. Returns whether those
+    /// have shown the size of a block, so that the window may admit another.
+    fn start_attempts(&mut self, context: &mut PipelineContext<'_>) -> bool {
+        let parts = (&mut self.attempts, &mut self.placer);
+        let content_errors = start_attempts(
+            (&self.sessions, &self.window),
+            parts,
+            &self.options,
+            context,
+        );
+        self.report_content_errors(content_errors);
+        let events = (self.attempts).apply_batch_summaries(&mut self.batch_summaries);
+        let has_events = !events.is_empty();
+        (events.into_iter()).for_each(|event| self.handle_event(event, context));
+        has_events
     }
 
     /// Changes the runs of each block that awaits a retry, if its last attempt tried the present
@@ -589,6 +612,11 @@ impl Pipeline {
             "divergent_copies",
             "Attempts retired because two hosts of a slice sent different messages.",
             self.divergent_copy_count,
+        );
+        metrics.add_gauge(
+            "batch_summary_bytes",
+            "Memory of the summaries of preloaded batches that no block has named.",
+            self.batch_summaries.byte_count() as u64,
         );
         self.attempts.collect_metrics(metrics);
         self.recovery.collect_metrics(metrics);

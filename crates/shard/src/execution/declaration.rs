@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiroa_planner::Fingerprinter;
+use kiroa_planner::{Fingerprinter, encode_unordered_summary};
 use kiroa_types::{
     AccessMode, AccessSets, Key, KeyList, Partitioning, Runtime, limits::MAX_BLOCK_ACCESSES,
 };
 
 use super::{
     SliceContext,
+    key_digests::digest_slice,
     slice::{DeclaredTransactions, ReadLayout, compute_fingerprints},
 };
 
@@ -79,6 +80,18 @@ impl UnorderedDeclaration {
             }
         }
         lists.iter().map(|keys| KeyList::from_keys(keys)).collect()
+    }
+
+    /// Returns the summary from which a coordinator derives that of the slice, unless there are too
+    /// many placeholders.
+    pub fn encode_summary(&self, fingerprinter: &Fingerprinter) -> Option<Bytes> {
+        let layout = &self.layout;
+        encode_unordered_summary(
+            (&layout.keys, &layout.key_modes),
+            &self.placeholder_keys,
+            (layout.key_indexes.len(), digest_slice(&self.sets, layout)),
+            fingerprinter,
+        )
     }
 
     /// Returns the approximate memory.

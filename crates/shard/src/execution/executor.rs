@@ -330,7 +330,7 @@ impl SliceExecutor {
             Some(classes) => classes.encode_summary(),
             None => encode_summary(&declared.sets, &declared.fingerprints),
         };
-        self.key_digest = (context.has_key_digests).then(|| digest_slice(&declared, &layout));
+        self.key_digest = (context.has_key_digests).then(|| digest_slice(&declared.sets, &layout));
         progress.summary = Some(attach_key_digest(self.key_digest, summary));
         self.declared = Some((Arc::new(declared), layout));
         Phase::Declared(classes)
@@ -345,7 +345,8 @@ impl SliceExecutor {
         let (context, program) = (&self.context, self.program.as_ref().expect(STEP_INVARIANT));
         // The plan may come from another host's summary, and refers to keys by position (P2).
         let (digest, program) = split_key_digest(program);
-        let get_own_digest = || (self.key_digest).unwrap_or_else(|| digest_slice(declared, layout));
+        let get_own_digest =
+            || (self.key_digest).unwrap_or_else(|| digest_slice(&declared.sets, layout));
         if digest.is_some_and(|digest| digest != get_own_digest()) {
             return Err(ExecutionError::OtherKeys(self.slice));
         }

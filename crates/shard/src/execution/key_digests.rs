@@ -4,20 +4,24 @@ use std::hash::{BuildHasher, Hasher};
 
 use foldhash::quality::FixedState;
 use kiroa_planner::KeyDigest;
+use kiroa_types::AccessSets;
 use zerocopy::IntoBytes;
 
 use super::slice::{DeclaredTransactions, ReadLayout};
 
 /// Digests every access of a slice. A host executes only a program with its own digest, so all
 /// hosts also number the cells of the serial executor's request and reply alike.
-pub(super) fn digest_slice(declared: &DeclaredTransactions, layout: &ReadLayout) -> KeyDigest {
+pub(super) fn digest_slice(sets: &AccessSets, layout: &ReadLayout) -> KeyDigest {
     let modes = Vec::from_iter(layout.access_modes.iter().map(|&mode| mode as u8));
     let mut hasher = FixedState::default().build_hasher();
-    hasher.write(layout.keys.as_bytes());
     hasher.write(layout.key_indexes.as_bytes());
     hasher.write(&modes);
-    hasher.write(declared.sets.ends.as_bytes());
-    KeyDigest(hasher.finish())
+    hasher.write(sets.ends.as_bytes());
+    let mut digest = KeyDigest(hasher.finish());
+    for (index, key) in (0..).zip(&layout.keys) {
+        digest.toggle_key(index, key);
+    }
+    digest
 }
 
 /// Digests the accesses of the transactions with `indexes` by their fingerprints.

@@ -98,7 +98,9 @@ impl Checker {
     /// P2: a reply holds the reference's values at the version that it and its request name.
     fn check_envelope(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) -> CheckResult {
         self.record_read_request(from, to, envelope);
-        if let (_, Body::Assign(assignment)) = envelope.inspect_content() {
+        if let (_, Body::Assign(assignment) | Body::AssignSummarized { assignment, .. }) =
+            envelope.inspect_content()
+        {
             self.count_assignment(assignment);
         }
         if let (

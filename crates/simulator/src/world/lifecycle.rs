@@ -129,7 +129,8 @@ impl World<'_> {
                     incarnation,
                     Build::new(Default::default(), &*self.shard_runtimes[0]),
                     options.coordinator,
-                );
+                )
+                .with_runtime(Default::default(), self.shard_runtimes[0].clone());
                 Box::new(Endpoint::new(id, machine, options.link, incarnation))
             }
             NodeId::Shard(index) => {

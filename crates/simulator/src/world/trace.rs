@@ -76,7 +76,7 @@ fn describe_message(message: &Message) -> String {
         Message::Session(envelope) => {
             let (tag, body) = envelope.inspect_content();
             let detail = match body {
-                Body::Assign(assignment) => format!(
+                Body::Assign(assignment) | Body::AssignSummarized { assignment, .. } => format!(
                     "backups {:?} shards {:?}",
                     assignment.backups,
                     assignment
@@ -148,6 +148,7 @@ fn describe_message(message: &Message) -> String {
         Message::DiskProgress => "disk progress".into(),
         Message::StolenTime { .. } => format!("{message:?}"),
         Message::ForecastRequest | Message::ChainForecast(_) => format!("{message:?}"),
+        Message::BatchSummary(batch) => format!("summary of batch {}", batch.run_digest),
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(

@@ -11,12 +11,14 @@ fn needs_protocol_7(message: &Message) -> bool {
     match message {
         Message::DiskProgress
         | Message::ChainRules { .. }
+        | Message::BatchSummary(_)
         | Message::ForecastRequest
         | Message::ChainForecast(_)
         | Message::Divergence(_)
         | Message::StolenTime { .. }
         | Message::DivergentStatus(..) => true,
         Message::Session(envelope) => match envelope.inspect_content().1 {
+            Body::AssignSummarized { .. } => true,
             Body::Summary { summary: bytes, .. }
             | Body::Program { program: bytes, .. }
             | Body::Dependency { payload: bytes, .. } => {
