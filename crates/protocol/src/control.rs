@@ -145,6 +145,20 @@ pub enum Message {
     },
     /// Shard to its leader, for the seed of a [`Message::ChainForecast`]. It only fills a cache.
     BatchSummary(crate::BatchSummary),
+    /// Shard to replica, from protocol 7 on: a read for a preloaded batch. It may get no reply.
+    EarlyRead {
+        /// The batch, and where to read.
+        id: crate::EarlyReadId,
+        /// The keys.
+        keys: crate::EarlyReadKeys,
+    },
+    /// Answers a [`Message::EarlyRead`].
+    EarlyValues {
+        /// The request's identifier.
+        id: crate::EarlyReadId,
+        /// The values, in request order.
+        values: ValueList,
+    },
 }
 
 impl From<Envelope> for Message {
@@ -177,7 +191,7 @@ impl Message {
             }) if leadership.live_attempts.attempts.is_empty() => false,
             Self::DiskProgress | Self::ForecastRequest | Self::ChainForecast(_) => false,
             Self::StolenTime { .. } => false,
-            Self::BatchSummary(_) => false,
+            Self::BatchSummary(_) | Self::EarlyRead { .. } | Self::EarlyValues { .. } => false,
             _ => !self.is_poll(),
         }
     }
@@ -205,6 +219,8 @@ impl Message {
             + match self {
                 Self::Session(envelope) => envelope.estimate_bytes(),
                 Self::BatchSummary(batch) => batch.summary.len(),
+                Self::EarlyRead { keys, .. } => keys.count_bytes(),
+                Self::EarlyValues { values, .. } => values.as_bytes().len(),
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) | Self::OpenBuckets { buckets: bytes, .. } => bytes.len(),
                 Self::StoreKeys(keys) | Self::OpenKeys { keys, .. } => keys.as_bytes().len(),

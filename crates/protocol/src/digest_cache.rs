@@ -54,6 +54,20 @@ impl<T> DigestCache<T> {
         self.byte_count += entry.byte_count;
         self.digests.insert(entry.sequence, digest);
         self.entries.insert(digest, entry);
+        self.evict_values();
+    }
+
+    /// Records that the value of `digest` now has `byte_count` bytes.
+    pub fn resize_value(&mut self, digest: &Hash, byte_count: usize) {
+        if let Some(entry) = self.entries.get_mut(digest) {
+            self.byte_count -= entry.byte_count;
+            entry.byte_count = byte_count + OVERHEAD_BYTES;
+            self.byte_count += entry.byte_count;
+            self.evict_values();
+        }
+    }
+
+    fn evict_values(&mut self) {
         while self.byte_count > self.max_bytes
             && let Some((_, &oldest)) = self.digests.first_key_value()
         {

@@ -8,6 +8,7 @@ mod assignment;
 mod backlog;
 mod control;
 mod digest_cache;
+mod early_read;
 mod endpoint;
 mod epoch;
 mod fence;
@@ -37,6 +38,7 @@ pub use control::{
     VersionReport, VotingStatus,
 };
 pub use digest_cache::DigestCache;
+pub use early_read::{EarlyReadId, EarlyReadKeys, ReadPoint};
 pub use endpoint::{Effect, Endpoint};
 pub use epoch::{
     CLOCK_EPOCH_ORIGIN, RECOVERY_EPOCH_STEP, compute_clock_epoch, compute_next_epoch,

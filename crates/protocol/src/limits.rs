@@ -115,6 +115,8 @@ impl Message {
             | Self::HeightReport { .. }
             | Self::StoreKeys(_)
             | Self::BatchSummary(_)
+            | Self::EarlyRead { .. }
+            | Self::EarlyValues { .. }
             | Self::ForecastRequest
             | Self::ChainForecast(_)
             | Self::CatchUp(_)

@@ -17,6 +17,7 @@ use kiroa_types::{Hash, KeyList, NodeId, Topology, ValueList};
 use crate::{
     ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, SliceContext, SliceExecutor,
     counters::Counters,
+    early_reads::RetentionWait,
     exchange::{Exchange, Receipt},
     execution::ChangedKeys,
     outputs::{RetainedKeys, pack_outputs},
@@ -181,6 +182,9 @@ pub(crate) struct SliceState {
     is_prefetched: bool,
     /// By partition, the keys that its replicas got ahead of ordering; empty if none did.
     stored_keys: Vec<Option<StoredKeys>>,
+    /// By partition, the keys and their values that were read ahead of ordering, until the summary.
+    early_values: Vec<Option<(KeyList, ValueList)>>,
+    retention_wait: RetentionWait,
     /// The keys to which the output may refer.
     retained_keys: Vec<RetainedKeys>,
     /// The completed jobs, without those of `verification`.
@@ -225,7 +229,11 @@ impl SliceState {
         if let Some(executor) = &mut self.executor {
             (self.inputs.drain(..)).for_each(|input| executor.push_input(input));
         }
-        if let Some(mut executor) = self.executor.take_if(|executor| executor.is_runnable()) {
+        let is_retention_awaited = self.retention_wait.get_deadline().is_some();
+        let is_ready = |executor: &mut Box<SliceExecutor>| {
+            executor.is_runnable() && !(is_retention_awaited && executor.has_output_before_reply())
+        };
+        if let Some(mut executor) = self.executor.take_if(is_ready) {
             let tag = scope.live.get_tag();
             let retained_keys = self.retained_keys.clone();
             let partitions = scope.environment.partitions.clone();
@@ -332,6 +340,7 @@ impl Attempt {
             let declaration = preparations.take_batch(digest).map(|batch| {
                 scope.environment.counters.prepared_slices += 1;
                 state.stored_keys = batch.stored_keys;
+                state.early_values = batch.early_reads.into_values(scope.live);
                 batch.declaration
             });
             let executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
@@ -433,9 +442,9 @@ impl Attempt {
         };
         if id.retry == ReadId::RETENTION {
             let stored = stored.filter(|_| values.is_ok());
-            return state
-                .retained_keys
-                .extend(stored.map(|it| retain_keys(&it.keys)));
+            (state.retained_keys).extend(stored.map(|it| retain_keys(&it.keys)));
+            state.retention_wait.remove_replica(from);
+            return state.advance_slice(id.slice, scope);
         }
         if read.get_target(id.retry) != Some(from) {
             return;
@@ -478,7 +487,16 @@ impl Attempt {
         }
     }
 
+    pub(crate) fn iter_retention_deadlines(&self) -> impl Iterator<Item = Timestamp> {
+        (self.slices.values()).filter_map(|state| state.retention_wait.get_deadline())
+    }
+
     pub(crate) fn hedge_late_reads(&mut self, scope: &mut Scope<'_>) {
+        for (&slice, state) in &mut self.slices {
+            if state.retention_wait.expire_wait(scope.now) {
+                state.advance_slice(slice, scope);
+            }
+        }
         for (slice, read) in self.iter_reads_mut() {
             let deadline = read.get_deadline(&scope.environment.hedge_policy);
             if deadline.is_some_and(|deadline| deadline <= scope.now) {
@@ -522,6 +540,15 @@ impl Attempt {
             let advised = advised.map_or(&[][..], Vec::as_slice);
             let replicas = &scope.environment.partitions[usize::from(partition)];
             let mut read = PartitionRead::new(partition, keys, replicas, advised, slice.into());
+            if let Some(early) = state.early_values.get_mut(usize::from(partition))
+                && !read.keys.is_empty()
+            {
+                let counters = &mut scope.environment.counters;
+                read.values = early.take().filter(|it| it.0 == read.keys).map(|it| it.1);
+                counters.early_read_hits += u64::from(read.values.is_some());
+                counters.early_read_misses += u64::from(read.values.is_none());
+                counters.prefetched_keys += read.values.as_ref().map_or(0, |it| it.len() as u64);
+            }
             if self.is_read_version_staged {
                 read.start_timer(scope.now);
             }
@@ -529,6 +556,13 @@ impl Attempt {
                 .stored_keys
                 .get(usize::from(partition))
                 .and_then(Option::as_ref);
+            if stored.is_some() && read.values.is_some() && !read.keys.is_empty() {
+                let environment = &scope.environment;
+                let replicas =
+                    (read.iter_nodes()).filter(|it| !environment.unreachable.contains(it));
+                let deadline = scope.now + environment.hedge_policy.min_delay;
+                state.retention_wait.add_replicas(replicas, deadline);
+            }
             scope.start_read(slice, &mut read, stored, self.is_parent_committed);
             let changed = completion.changed_keys.get(usize::from(partition));
             if let Some(changed) = changed.filter(|_| stored.is_none()) {

@@ -10,6 +10,8 @@ kiroa_protocol::define_counters! {
     dependency_messages_received: "Dependency messages accepted from other slices.",
     serial_blocks: "Blocks that this shard started as their serial executor.",
     prepared_slices: "Slices whose access sets were derived before their block was ordered.",
+    early_read_hits: "Reads of prepared slices whose values had arrived before their block.",
+    early_read_misses: "Reads of prepared slices that had to follow their assignment.",
     stored_reads: "Reads that named a preloaded batch's keys by their digest, and were answered.",
     stored_key_misses: "Reads repeated because the replica lacked the keys of a preloaded batch.",
     serial_request_bytes: "Bytes of the requests that it started as a serial executor.",

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod counters;
+mod early_reads;
 mod exchange;
 mod execution;
 mod intake;

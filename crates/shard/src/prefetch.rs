@@ -28,7 +28,7 @@ const MAX_CREDIT_MULTIPLE: isize = 32;
 /// Derives hedge delays from measured read latencies, and bounds the keys that hedges repeat. If all
 /// replicas are slow, a hedge only lengthens their queues.
 pub(crate) struct HedgePolicy {
-    min_delay: Duration,
+    pub(crate) min_delay: Duration,
     max_delay: Duration,
     smoothed_latency: Duration,
     /// The time that recent answers took, without the bound of `smoothed_latency`.

@@ -1,5 +1,5 @@
-//! The work on a preloaded batch that needs neither its block nor any state: its access sets, and
-//! the transfer of its keys to the replicas and of its summary to the leader. See `journal/preparation.md`.
+//! The work on a preloaded batch that does not need its block: its access sets, the transfer of its
+//! keys to the replicas and of its summary to the leader, and its early reads. See `journal/preparation.md`.
 
 use std::{
     collections::BTreeSet,
@@ -8,15 +8,18 @@ use std::{
 };
 
 use kiroa_planner::Fingerprinter;
-use kiroa_protocol::{BatchSummary, DigestCache, JobClass, Message, Outbox, get_epoch_owner};
+use kiroa_protocol::{
+    BatchSummary, DigestCache, EarlyReadId, JobClass, Message, Outbox, ReadPoint, Timestamp,
+    get_epoch_owner,
+};
 use kiroa_types::{
-    BuildId, Hash, KeyList, NodeId, Partitioning, Runtime,
+    BuildId, Hash, KeyList, NodeId, Partitioning, Runtime, ValueList,
     limits::{MAX_LIVE_SESSIONS, MAX_SLICES},
 };
 
 use crate::{
     Shard, ShardCompletion, ShardOptions, UnorderedDeclaration, attempt::Environment,
-    shard::Completion, verification::Verification,
+    early_reads::EarlyReads, shard::Completion, verification::Verification,
 };
 
 /// A slice's keys in one partition, as its replicas got them in a [`Message::StoreKeys`].
@@ -31,11 +34,20 @@ pub(crate) struct PreparedBatch {
     pub(crate) declaration: Arc<UnorderedDeclaration>,
     /// By partition; `None` if the keys are too few to be worth a message.
     pub(crate) stored_keys: Vec<Option<StoredKeys>>,
+    pub(crate) early_reads: EarlyReads,
     transaction_count: u32,
     is_whole_batch: bool,
     run_bytes: u32,
     /// The seed of the last summary that was started.
     summary_seed: Option<Hash>,
+}
+
+impl PreparedBatch {
+    fn count_bytes(&self) -> usize {
+        let lists = self.stored_keys.iter().flatten();
+        let key_bytes: usize = lists.map(|it| it.keys.as_bytes().len()).sum();
+        self.declaration.count_bytes() + key_bytes + self.early_reads.count_bytes()
+    }
 }
 
 enum Preparation {
@@ -56,8 +68,7 @@ pub(crate) struct PreparationCompletion {
 /// The result of a summary's job.
 pub(crate) struct SummaryCompletion(Option<BatchSummary>);
 
-/// The preparations by the digest of their batch. Each is a function of that batch alone, and serves
-/// the first slice that names it.
+/// The preparations by the digest of their batch. Each serves the first slice that names it.
 pub(crate) struct Preparations {
     cache: DigestCache<Preparation>,
     /// The finished preparations whose keys the replicas lack.
@@ -91,6 +102,7 @@ fn prepare_batch(
     let lists = declaration.list_keys(partitioning).into_iter();
     Some(PreparedBatch {
         stored_keys: lists.map(describe_keys).collect(),
+        early_reads: EarlyReads::new(declaration.get_reads()),
         declaration: Arc::new(declaration),
         transaction_count: run.transactions.len() as u32,
         is_whole_batch: run.is_whole_batch,
@@ -166,9 +178,7 @@ impl Preparations {
         let Some(batch) = self.cache.take_value(&digest).and(batch) else {
             return;
         };
-        let lists = batch.stored_keys.iter().flatten();
-        let key_bytes: usize = lists.map(|it| it.keys.as_bytes().len()).sum();
-        let byte_count = batch.declaration.count_bytes() + key_bytes;
+        let byte_count = batch.count_bytes();
         self.cache
             .insert_value(digest, Preparation::Finished(batch), byte_count);
         self.unsent.insert(digest);
@@ -279,6 +289,34 @@ impl Preparations {
                     }
                 }
             }
+        }
+    }
+
+    /// Sends the early reads that are due at `point`. [`Self::send_keys`] must precede it.
+    pub(crate) fn send_early_reads(
+        &mut self,
+        (now, point): (Timestamp, ReadPoint),
+        environment: &Environment,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        for run_digest in self.list_recent_digests() {
+            if let Some(Preparation::Finished(batch)) = self.cache.get_mut(&run_digest) {
+                let request = (now, EarlyReadId { point, run_digest });
+                (batch.early_reads).send_requests(request, &batch.stored_keys, environment, outbox);
+            }
+        }
+    }
+
+    pub(crate) fn insert_early_values(
+        &mut self,
+        id: EarlyReadId,
+        partition: u16,
+        values: ValueList,
+    ) {
+        if let Some(Preparation::Finished(batch)) = self.cache.get_mut(&id.run_digest) {
+            batch.early_reads.insert_values(id.point, partition, values);
+            let byte_count = batch.count_bytes();
+            self.cache.resize_value(&id.run_digest, byte_count);
         }
     }
 

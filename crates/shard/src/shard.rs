@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
     Admitted, Backlogs, Body, Build, ChainForecast, Envelope, Fence, Input, LiveAttempt,
-    LiveAttempts, Machine, Message, Metrics, Outbox, PartitionReplicas, RulesClaim, RulesFence,
-    SERIAL_SLICE, ShardStatus, SliceFailure, SliceProgress, SliceReport, Timestamp,
+    LiveAttempts, Machine, Message, Metrics, Outbox, PartitionReplicas, ReadPoint, RulesClaim,
+    RulesFence, SERIAL_SLICE, ShardStatus, SliceFailure, SliceProgress, SliceReport, Timestamp,
     get_epoch_owner,
 };
 use kiroa_types::{
@@ -28,7 +28,7 @@ use crate::{
 pub struct Shard {
     id: u16,
     build: Build,
-    /// Owns everything that depends on state, so nothing read in one attempt reaches another (P2).
+    /// Owns all that an attempt reads or computes, so nothing read in one attempt reaches another (P2).
     fence: Fence<Attempt>,
     /// The highest announced watermark. That of a new leader can be lower until it has adopted.
     committed: StateVersion,
@@ -132,6 +132,12 @@ impl Shard {
                     false => self.environment.key_subscribers.remove(&from),
                 };
             }
+            Message::EarlyValues { id, values } => match from {
+                NodeId::State { partition, .. } => {
+                    (self.intake.preparations).insert_early_values(id, partition, values)
+                }
+                _ => self.environment.counters.unexpected_messages += 1,
+            },
             Message::DiskProgress if matches!(from, NodeId::State { .. }) => {
                 self.environment.hedge_policy.record_progress(now, from)
             }
@@ -232,6 +238,7 @@ impl Shard {
             .committed
             .max(self.fence.live_attempts().get_committed_version());
         self.intake.handle_live_attempts(self.fence.live_attempts());
+        self.intake.preparations.request_pass();
         self.serial_host.remove_retired_chains(&self.fence);
         let committed_height = self.fence.live_attempts().committed_height;
         for (live, attempt) in self.fence.iter_states_mut() {
@@ -360,9 +367,9 @@ impl Shard {
         }
     }
 
-    /// Sends the keys and summaries of preloaded batches, unless a final block's messages could queue
-    /// behind them.
-    fn send_preparations(&mut self, outbox: &mut Outbox<Self>) {
+    /// Sends the keys, summaries and early reads of preloaded batches, unless a final block's messages
+    /// could queue behind them.
+    fn send_preparations(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
         let is_executing = |(live, attempt): (&LiveAttempt, &Attempt)| {
             live.is_final
                 && attempt
@@ -377,6 +384,15 @@ impl Shard {
                 outbox,
             );
             preparations.send_keys(&self.environment, outbox);
+            let live_attempts = self.fence.live_attempts();
+            // A block that follows an uncommitted one reads at a later version.
+            if outbox.get_protocol_version() >= 7
+                && live_attempts.unlisted.is_empty()
+                && live_attempts.attempts.iter().all(|live| !live.is_final)
+            {
+                let point = ReadPoint::from_watermark(live_attempts);
+                preparations.send_early_reads((now, point), &self.environment, outbox);
+            }
         }
     }
 
@@ -552,7 +568,7 @@ impl Machine for Shard {
             }
             Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
         }
-        self.send_preparations(outbox);
+        self.send_preparations(now, outbox);
         let meter = &mut self.environment.verification_meter;
         meter.set_busy(now, self.intake.is_verifying());
     }
@@ -561,6 +577,7 @@ impl Machine for Shard {
         (self.fence.iter_states())
             .flat_map(|(_, attempt)| attempt.iter_reads())
             .filter_map(|read| read.get_deadline(&self.environment.hedge_policy))
+            .chain((self.fence.iter_states()).flat_map(|(_, it)| it.iter_retention_deadlines()))
             .min()
     }
 

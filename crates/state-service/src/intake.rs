@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{
-    Body, DigestCache, Envelope, LiveAttempt, LiveAttempts, MAX_MISSING_SLICE_REPORTS, Metrics,
-    PackedContribution, ReadRefusal, Timestamp,
+    Body, DigestCache, EarlyReadId, EarlyReadKeys, Envelope, LiveAttempt, LiveAttempts,
+    MAX_MISSING_SLICE_REPORTS, Message, Metrics, PackedContribution, ReadPoint, ReadRefusal,
+    Timestamp,
 };
 use kiroa_types::{KeyList, NodeId, Partitioning, StateVersion, ValueList};
 
@@ -13,6 +14,7 @@ use crate::{
     chain::Chain,
     contributions::{Contributions, Insertion},
     disk_reads::DiskReadResult,
+    early_reads::{EarlyReads, EarlyValues},
     error::Result,
     memory_pool::{Consumer, MemoryPool, Reservation},
     opening::{OpenInput, Subscriptions},
@@ -48,6 +50,7 @@ pub(crate) struct Intake {
     stored_keys: DigestCache<KeyList>,
     key_reservation: Reservation,
     reads: Reads,
+    early_reads: EarlyReads,
     subscriptions: Subscriptions,
     actions: Vec<IntakeAction>,
 }
@@ -61,6 +64,7 @@ impl Intake {
             stored_keys: DigestCache::new(max_key_bytes),
             key_reservation: pool.reserve_bytes(Consumer::Contributions, 0),
             reads: Reads::default(),
+            early_reads: EarlyReads::default(),
             subscriptions: Subscriptions::default(),
             actions: Vec::new(),
         }
@@ -80,6 +84,33 @@ impl Intake {
         self.stored_keys.insert_value(digest, keys, byte_count);
         self.key_reservation
             .set_bytes(self.stored_keys.byte_count() as u64);
+    }
+
+    pub(crate) fn insert_early_read(
+        &mut self,
+        shard: NodeId,
+        id: EarlyReadId,
+        keys: EarlyReadKeys,
+    ) {
+        self.early_reads.insert_request(shard, id, keys);
+    }
+
+    /// `chain` is present only while the replica may answer reads.
+    pub(crate) fn poll_early_read_job(
+        &mut self,
+        chain: Option<&Chain>,
+    ) -> Option<impl FnOnce() -> EarlyValues + Send + use<>> {
+        let watermark = ReadPoint::from_watermark(self.attempts.get_live_attempts());
+        (self.early_reads).poll_job(watermark, chain, &mut self.stored_keys)
+    }
+
+    /// Returns the replies.
+    pub(crate) fn finish_early_reads(
+        &mut self,
+        values: EarlyValues,
+    ) -> impl Iterator<Item = (NodeId, Message)> + use<> {
+        let watermark = ReadPoint::from_watermark(self.attempts.get_live_attempts());
+        self.early_reads.finish_job(watermark, values)
     }
 
     /// Handles a shard's message, whose body only the fence can expose. Fails if it differs from

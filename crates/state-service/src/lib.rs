@@ -34,6 +34,7 @@ mod deadlines;
 mod disk_meter;
 mod disk_progress;
 mod disk_reads;
+mod early_reads;
 mod epochs;
 mod error;
 mod fetched;

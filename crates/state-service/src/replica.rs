@@ -27,6 +27,7 @@ use crate::{
     disk_meter::DiskMeter,
     disk_progress::DiskProgress,
     disk_reads::DiskReadResult,
+    early_reads::EarlyValues,
     epochs::Epochs,
     error::{ReplicaError, Result, report_store_error},
     headers::is_header_chain,
@@ -73,6 +74,7 @@ enum Event {
     CatchUp(CatchUpEvent),
     Read(ReadResult),
     DiskRead(DiskReadResult),
+    EarlyRead(EarlyValues),
     StopRecorded(RequestId, Result<(), StorageError>),
     Answered(Answer),
     Inspected(damage::Inspection),
@@ -288,6 +290,9 @@ impl Replica {
                 self.intake
                     .handle_keys(now, from, height, keys, &mut self.slot)
             }
+            (NodeId::Shard(_), Message::EarlyRead { id, keys }) => {
+                self.intake.insert_early_read(from, id, keys)
+            }
             (NodeId::Shard(_), Message::StoreKeys(keys)) => {
                 if let Some(state) = self.slot.get_loaded_mut().filter(|it| !it.is_resident()) {
                     let keys = self
@@ -485,6 +490,11 @@ impl Replica {
                 }
                 self.intake
                     .finish_read(self.slot.get_readable_chain(), result)
+            }
+            Event::EarlyRead(values) => {
+                for (shard, reply) in self.intake.finish_early_reads(values) {
+                    outbox.send_message(shard, reply);
+                }
             }
             Event::StopRecorded(id, result) => self.finish_stop(now, id, result, outbox)?,
             Event::Inspected(inspection) => self.finish_inspection(inspection),

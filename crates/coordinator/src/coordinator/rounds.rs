@@ -123,7 +123,7 @@ impl Coordinator {
         for &shard in polled_shards {
             self.send_shard_heartbeat(shard, true, outbox);
         }
-        if self.now < self.next_shard_heartbeat {
+        if !self.pipeline.poll_idle_commit() && self.now < self.next_shard_heartbeat {
             return;
         }
         self.next_shard_heartbeat = self.now + TIMING.probe_interval + 2 * self.get_load().lag;

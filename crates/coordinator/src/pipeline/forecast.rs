@@ -19,6 +19,8 @@ pub(super) struct Forecaster {
     chain_count: usize,
     announced: Option<ChainForecast>,
     subscribers: BTreeSet<u16>,
+    /// The last argument of [`Self::poll_idle_commit`].
+    idle_height: u64,
 }
 
 impl Forecaster {
@@ -64,6 +66,12 @@ impl Forecaster {
         {
             outbox.send_message(NodeId::Shard(shard), Message::ChainForecast(forecast));
         }
+    }
+
+    /// Returns whether subscribers await the news that the next block will read at `committed_height`.
+    pub(super) fn poll_idle_commit(&mut self, committed_height: u64) -> bool {
+        std::mem::replace(&mut self.idle_height, committed_height) != committed_height
+            && !self.subscribers.is_empty()
     }
 
     /// Announces the seed and `executor` of the next chain, if either has changed.

@@ -187,6 +187,14 @@ impl Pipeline {
         self.placer.record_stolen_time(shard, percent);
     }
 
+    /// Returns true once after a commit that leaves no final block, if shards prepare batches. They
+    /// read those at the committed version as soon as a heartbeat names it.
+    pub(crate) fn poll_idle_commit(&mut self) -> bool {
+        let committed_height = self.get_live_attempts().committed_height;
+        self.sessions.iter_final().next().is_none()
+            && self.attempts.forecaster.poll_idle_commit(committed_height)
+    }
+
     /// Repeats the last forecast, which a restarted or disconnected `shard` lacks.
     pub(crate) fn repeat_forecast(&self, shard: u16, outbox: &mut Outbox<Coordinator>) {
         self.attempts.forecaster.repeat_forecast(shard, outbox);

@@ -69,6 +69,11 @@ impl UnorderedDeclaration {
         })
     }
 
+    /// Returns the keys that the slice will read from each partition.
+    pub(crate) fn get_reads(&self) -> &[KeyList] {
+        &self.reads
+    }
+
     /// Returns for each partition the keys that the slice will read, in that order, followed by
     /// those that it only credits.
     pub fn list_keys(&self, partitioning: Partitioning) -> Vec<KeyList> {

@@ -207,6 +207,15 @@ impl SliceExecutor {
         self.can_derive_records() || self.can_advance_phase()
     }
 
+    /// Returns whether the next step of a runnable executor builds an output that precedes the serial
+    /// executor's reply, or needs none.
+    pub(crate) fn has_output_before_reply(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::ChainRequested(..) | Phase::ChainAwaitingReply { .. }
+        ) && self.serial_reply.is_none()
+    }
+
     fn can_derive_records(&self) -> bool {
         matches!(self.phase, Phase::Declared(Some(_)) | Phase::ChainLinked(_))
             && self.verdicts.is_some()

@@ -149,6 +149,8 @@ fn describe_message(message: &Message) -> String {
         Message::StolenTime { .. } => format!("{message:?}"),
         Message::ForecastRequest | Message::ChainForecast(_) => format!("{message:?}"),
         Message::BatchSummary(batch) => format!("summary of batch {}", batch.run_digest),
+        Message::EarlyRead { id, .. } => format!("early read {id:?}"),
+        Message::EarlyValues { id, values } => format!("{} early values {id:?}", values.len()),
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(

@@ -12,6 +12,8 @@ fn needs_protocol_7(message: &Message) -> bool {
         Message::DiskProgress
         | Message::ChainRules { .. }
         | Message::BatchSummary(_)
+        | Message::EarlyRead { .. }
+        | Message::EarlyValues { .. }
         | Message::ForecastRequest
         | Message::ChainForecast(_)
         | Message::Divergence(_)

@@ -95,6 +95,9 @@ impl Replica {
     }
 
     pub(super) fn perform_intake_actions(&mut self, outbox: &mut Outbox<Self>) {
+        if let Some(job) = (self.intake).poll_early_read_job(self.slot.get_readable_chain()) {
+            run_job(outbox, JobClass::Query, || Event::EarlyRead(job()));
+        }
         let mut has_output = false;
         for action in self.intake.drain_actions() {
             match action {
