@@ -25,7 +25,7 @@ use crate::{
     health::{Health, Selection},
     heartbeats::Heartbeats,
     membership::{MembershipContext, Reconciler, is_change_pending},
-    pipeline::{Pipeline, PipelineContext, Planned},
+    pipeline::{Compared, Pipeline, PipelineContext, Planned},
     replicas::Replicas,
     requests::{Assembled, RequestContext, Requests},
     split::Split,
@@ -37,12 +37,19 @@ pub struct Completion(JobResult);
 
 enum JobResult {
     Planned(Planned),
+    Compared(Compared),
     Assembled(Box<Assembled>),
 }
 
 impl From<Planned> for Completion {
     fn from(planned: Planned) -> Self {
         Self(JobResult::Planned(planned))
+    }
+}
+
+impl From<Compared> for Completion {
+    fn from(compared: Compared) -> Self {
+        Self(JobResult::Compared(compared))
     }
 }
 
@@ -302,7 +309,7 @@ impl Coordinator {
                 self.health.record_status(id, status, &self.replicas)
             }
             (NodeId::Shard(id), Message::BatchSummary(batch)) if self.led_epoch.is_some() => {
-                self.pipeline.insert_batch_summary(id, batch);
+                self.pipeline.insert_batch_summary(id, batch, outbox);
                 return Change::Nothing;
             }
             (NodeId::Shard(id), Message::ForecastRequest) if self.led_epoch.is_some() => {
@@ -554,6 +561,10 @@ impl Machine for Coordinator {
             Input::Completion(Completion(JobResult::Planned(planned))) => {
                 let (pipeline, context) = &mut self.borrow_pipeline(outbox);
                 pipeline.handle_plans(planned, context)
+            }
+            Input::Completion(Completion(JobResult::Compared(compared))) => {
+                self.pipeline.handle_comparison(compared);
+                change = Change::Nothing;
             }
             Input::Completion(Completion(JobResult::Assembled(assembled))) => {
                 self.requests.queries().handle_assembled(*assembled)

@@ -20,6 +20,17 @@ const ENTRIES_PER_THREAD: usize = 16_384;
 /// The number of pieces into which threads divide the partitions.
 const MAX_TASK_COUNT: usize = 16;
 
+impl Plan {
+    pub(crate) fn for_chain(programs: Vec<Bytes>) -> Self {
+        Self {
+            programs,
+            // A request and its reply.
+            hop_count: 2,
+            relocated_count: 0,
+        }
+    }
+}
+
 struct UnsealedBlock {
     summaries: Vec<ChainSummary>,
     /// The number of earlier blocks in its window.
@@ -177,12 +188,7 @@ impl Step<'_> {
             };
             let programs = (0..block.summaries.len()).map(encode_program).collect();
             first_slice += block.summaries.len();
-            // A request and its reply.
-            Plan {
-                programs,
-                hop_count: 2,
-                relocated_count: 0,
-            }
+            Plan::for_chain(programs)
         };
         self.sealed.iter().map(assemble_plan).collect()
     }

@@ -5,7 +5,7 @@
 
 use crate::{ProgramError, SliceClasses};
 
-const MARKS_PER_BYTE: usize = 4;
+pub(crate) const MARKS_PER_BYTE: usize = 4;
 
 /// The first byte. In a [`Program`](crate::Program) that is the last round, which is never 0.
 const CHAIN_TAG: u8 = 0;

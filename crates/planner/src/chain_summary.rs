@@ -24,7 +24,7 @@ pub struct SliceClasses {
 }
 
 #[inline]
-fn get_partition(entry: u32) -> usize {
+pub(crate) fn get_partition(entry: u32) -> usize {
     get_fingerprint(entry) as usize % PARTITION_COUNT
 }
 
@@ -145,15 +145,20 @@ impl ChainSummary {
         })
     }
 
-    /// Encodes this summary with `insertions`, which are in the order of their keys. Returns `None`
-    /// if a rank is out of range, or an inserted class would occur twice.
-    pub(crate) fn insert_entries(&self, mut insertions: Vec<Insertion>) -> Option<Bytes> {
+    /// Returns whether the class of the whole `entry` occurs.
+    pub(crate) fn has_class(&self, entry: u32) -> bool {
+        let fingerprint = get_fingerprint(shorten_entry(entry));
+        (self.iter_entries(get_partition(entry))).any(|it| get_fingerprint(it) == fingerprint)
+    }
+
+    /// Encodes this summary with `insertions`, which it sorts from the order of their keys into that
+    /// of the summary. Returns `None` if a rank is out of range, or an inserted class would occur twice.
+    pub(crate) fn insert_entries(&self, insertions: &mut [Insertion]) -> Option<Bytes> {
         let mut counts = std::array::from_fn(|partition| self.iter_entries(partition).len());
         for (index, &Insertion { entry, rank }) in insertions.iter().enumerate() {
             let partition = get_partition(entry);
-            let mut present = self.iter_entries(partition);
-            if rank as usize > present.len()
-                || present.any(|it| get_fingerprint(it) == get_fingerprint(shorten_entry(entry)))
+            if rank as usize > self.iter_entries(partition).len()
+                || self.has_class(entry)
                 || (insertions[..index].iter())
                     .any(|it| get_fingerprint(it.entry) == get_fingerprint(entry))
             {
@@ -164,7 +169,7 @@ impl ChainSummary {
         insertions.sort_by_key(|it| (get_partition(it.entry), it.rank));
         let (mut bytes, mut copied_end) = (encode_header(self.access_count, &counts), 0);
         bytes.reserve_exact(self.entries.len() + insertions.len() * ENTRY_BYTES);
-        for Insertion { entry, rank } in insertions {
+        for &mut Insertion { entry, rank } in insertions {
             let offset = (self.starts[get_partition(entry)] + rank) as usize * ENTRY_BYTES;
             bytes.extend_from_slice(&self.entries[copied_end..offset]);
             bytes.extend_from_slice(&shorten_entry(entry).to_le_bytes()[..ENTRY_BYTES]);

@@ -4,6 +4,7 @@
 //! the summaries to a [`ChainPlanner`] or to [`plan_block`], and sends each slice its
 //! [`ChainProgram`] or [`Program`]. `docs/planner.md` explains the model.
 
+mod batch_comparison;
 mod chain;
 mod chain_program;
 mod chain_summary;
@@ -20,6 +21,7 @@ mod unordered_summary;
 mod window_buffer;
 mod window_index;
 
+pub use batch_comparison::{BatchComparison, ComparedSlice, plan_compared_block};
 pub use chain::ChainPlanner;
 pub use chain_program::{AccessMarks, ChainProgram};
 pub use chain_summary::SliceClasses;
@@ -28,6 +30,6 @@ pub use key_digest::{KEY_DIGEST_PROTOCOL_VERSION, KeyDigest, attach_key_digest, 
 pub use plan::{Plan, PlanError, plan_block};
 pub use program::{Deferral, Export, Program, ProgramError, RELOCATION_ROUND, TaskId};
 pub use summary::{check_access_count, encode_oversized_summary, encode_summary, is_valid_summary};
-pub use unordered_summary::{bind_unordered_summary, encode_unordered_summary};
+pub use unordered_summary::{BoundSummary, UnorderedSummary, encode_unordered_summary};
 pub use window_buffer::{WindowQueue, ZeroedArray};
 pub use window_index::MAX_WINDOW_ENTRIES;

@@ -74,33 +74,76 @@ impl Placeholder {
     }
 }
 
-/// Returns the key digest and the summary that the batch of the unordered summary `bytes` has in a
-/// block, whose key for a placeholder is `resolve_placeholder`.
-///
-/// Returns `None` if `bytes` are malformed, or if the batch may name one of those keys in another
-/// way too. Its slice then has other keys than the batch.
-pub fn bind_unordered_summary(
-    bytes: &Bytes,
-    fingerprinter: &Fingerprinter,
-    resolve_placeholder: impl Fn(&Key) -> Key,
-) -> Option<(KeyDigest, Bytes)> {
-    let (digest, mut rest) = bytes.split_first_chunk()?;
-    let mut digest = KeyDigest(u64::from_le_bytes(*digest));
-    let count = Some(usize::from(*rest.split_off_first()?));
-    let count = count.filter(|&count| count <= MAX_PLACEHOLDER_COUNT)?;
-    let mut insertions = Vec::with_capacity(count);
-    for _ in 0..count {
-        let placeholder = Placeholder::take_from(&mut rest)?;
-        let key = resolve_placeholder(&placeholder.key);
-        digest.toggle_key(placeholder.key_index, &key);
-        let fingerprint = fingerprinter.compute_fingerprint(&key);
-        insertions.push(Insertion {
-            entry: encode_entry(fingerprint, AccessMode::Credit),
-            rank: placeholder.ranks[fingerprint as usize % PARTITION_COUNT],
-        });
+/// A decoded result of [`encode_unordered_summary`].
+pub struct UnorderedSummary {
+    /// Without the placeholders, as is `summary`.
+    key_digest: KeyDigest,
+    pub(crate) summary: ChainSummary,
+    placeholders: Vec<Placeholder>,
+    encoded_bytes: usize,
+}
+
+/// What the slice of a batch has in one block.
+pub struct BoundSummary {
+    /// The slice's key digest.
+    pub key_digest: KeyDigest,
+    /// The slice's summary.
+    pub summary: Bytes,
+    /// The entries of the placeholders, in the order of `summary`.
+    pub(crate) insertions: Vec<Insertion>,
+}
+
+impl UnorderedSummary {
+    /// Returns `None` if `bytes` are malformed.
+    pub fn parse(bytes: &Bytes) -> Option<Self> {
+        let (digest, mut rest) = bytes.split_first_chunk()?;
+        let count = Some(usize::from(*rest.split_off_first()?));
+        let count = count.filter(|&count| count <= MAX_PLACEHOLDER_COUNT)?;
+        let placeholders = (0..count).map(|_| Placeholder::take_from(&mut rest));
+        Some(Self {
+            key_digest: KeyDigest(u64::from_le_bytes(*digest)),
+            placeholders: placeholders.collect::<Option<_>>()?,
+            summary: ChainSummary::parse(&bytes.slice(bytes.len() - rest.len()..)).ok()?,
+            encoded_bytes: bytes.len(),
+        })
     }
-    let summary = ChainSummary::parse(&bytes.slice(bytes.len() - rest.len()..)).ok()?;
-    Some((digest, summary.insert_entries(insertions)?))
+
+    /// Returns the number of keys that are no placeholders.
+    pub fn count_entries(&self) -> usize {
+        self.summary.count_entries()
+    }
+
+    /// Returns the approximate memory.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.encoded_bytes + size_of_val(&self.placeholders[..])
+    }
+
+    /// Binds the batch to a block, whose key for a placeholder is `resolve_placeholder`.
+    ///
+    /// Returns `None` if the batch may name one of those keys in another way too. Its slice then has
+    /// other keys than the batch.
+    pub fn bind_placeholders(
+        &self,
+        fingerprinter: &Fingerprinter,
+        resolve_placeholder: impl Fn(&Key) -> Key,
+    ) -> Option<BoundSummary> {
+        let mut key_digest = self.key_digest;
+        let create_insertion = |placeholder: &Placeholder| {
+            let key = resolve_placeholder(&placeholder.key);
+            key_digest.toggle_key(placeholder.key_index, &key);
+            let fingerprint = fingerprinter.compute_fingerprint(&key);
+            Insertion {
+                entry: encode_entry(fingerprint, AccessMode::Credit),
+                rank: placeholder.ranks[fingerprint as usize % PARTITION_COUNT],
+            }
+        };
+        let mut insertions = Vec::from_iter(self.placeholders.iter().map(create_insertion));
+        Some(BoundSummary {
+            key_digest,
+            summary: self.summary.insert_entries(&mut insertions)?,
+            insertions,
+        })
+    }
 }
 
 #[cfg(test)]
@@ -129,6 +172,16 @@ mod tests {
             .zip(keys)
             .for_each(|(index, key)| digest.toggle_key(index, key));
         digest
+    }
+
+    fn bind_unordered_summary(
+        bytes: &Bytes,
+        fingerprinter: &Fingerprinter,
+        resolve_placeholder: impl Fn(&Key) -> Key,
+    ) -> Option<(KeyDigest, Bytes)> {
+        let bound = UnorderedSummary::parse(bytes)?
+            .bind_placeholders(fingerprinter, resolve_placeholder)?;
+        Some((bound.key_digest, bound.summary))
     }
 
     fn encode_batch(fingerprinter: &Fingerprinter) -> (Vec<Key>, Bytes) {

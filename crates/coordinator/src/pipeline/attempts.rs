@@ -15,7 +15,7 @@ use kiroa_types::{AttemptId, BuildId, Hash, NodeId, SessionId, StateVersion};
 
 use super::{
     attempt::Attempt,
-    batch_summaries::{BatchSummaries, SliceSummary},
+    batch_summaries::{BatchSummaries, SliceSummary, plan_batches},
     chain::{Chain, Plans},
     forecast::Forecaster,
     sessions::{Session, Sessions},
@@ -72,6 +72,9 @@ pub(super) struct Attempts {
     unsent: BTreeSet<SessionId>,
     /// The first attempts of blocks that may have preloaded batches, until [`Self::apply_batch_summaries`].
     preloaded_sessions: Vec<SessionId>,
+    /// The plans from comparisons of batches, which follow their assignments.
+    unsent_plans: Plans,
+    compared_block_count: u64,
     summary_hit_count: u64,
     summary_miss_count: u64,
     retry_count: u64,
@@ -85,6 +88,7 @@ impl Attempts {
             fence: std::mem::take(&mut self.fence),
             epoch,
             forecaster: Forecaster::new(epoch, incarnation),
+            compared_block_count: self.compared_block_count,
             summary_hit_count: self.summary_hit_count,
             summary_miss_count: self.summary_miss_count,
             retry_count: self.retry_count,
@@ -267,17 +271,29 @@ impl Attempts {
             let Some(attempt) = self.live.get_mut(&session) else {
                 continue;
             };
+            let mut batches = Vec::new();
             for (slice, placement) in (0..).zip(attempt.assignment().placements.clone()) {
-                let Some(summary) = batch_summaries.take_summary(attempt, &placement) else {
+                let Some(batch) = batch_summaries.take_batch(attempt, &placement) else {
                     self.summary_miss_count += u64::from(placement.is_whole_batch);
                     continue;
                 };
                 self.summary_hit_count += 1;
                 attempt.mark_summarized(slice);
-                if let Some(event) = accept_summary(attempt, (slice, placement.shard), summary) {
-                    events.push(event);
-                    break;
+                let event =
+                    accept_summary(attempt, (slice, placement.shard), batch.get_slice_summary());
+                batches.push(batch);
+                let Some(event) = event else { continue };
+                if matches!(event, Event::Confirmed(_))
+                    && let Some(chain) =
+                        (attempt.live().chain_id).and_then(|id| self.chains.get_mut(&id))
+                    && let Some(plan) =
+                        chain.seal_lone_block(attempt.get_tag(), || plan_batches(&batches))
+                {
+                    self.compared_block_count += 1;
+                    self.unsent_plans.push((attempt.get_tag(), Ok(plan)));
                 }
+                events.push(event);
+                break;
             }
         }
         events
@@ -371,6 +387,8 @@ impl Attempts {
             outbox.send_message(NodeId::Shard(shard), heartbeat);
         }
         attempts().for_each(|attempt| attempt.send_assignment(outbox));
+        let plans = std::mem::take(&mut self.unsent_plans);
+        self.send_plans(plans, outbox);
     }
 
     /// Handles a current message from one of the hosts of its slice.
@@ -486,7 +504,11 @@ impl Attempts {
         {
             chain.finish_step(planner);
         }
-        for (tag, plan) in planned.plans {
+        self.send_plans(planned.plans, outbox)
+    }
+
+    fn send_plans(&mut self, plans: Plans, outbox: &mut Outbox<Coordinator>) -> Option<Event> {
+        for (tag, plan) in plans {
             let attempt = self.live.get_mut(&tag.session);
             let Some(attempt) = attempt.filter(|attempt| attempt.get_tag() == tag) else {
                 continue;
@@ -522,6 +544,11 @@ impl Attempts {
             "relocated_transactions",
             "Transactions planned on another slice than their own, outside chains.",
             self.relocated_count,
+        );
+        metrics.add_counter(
+            "compared_blocks",
+            "Preloaded blocks that were planned from comparisons of their batches, without a job.",
+            self.compared_block_count,
         );
         metrics.add_counter(
             "batch_summary_hits",

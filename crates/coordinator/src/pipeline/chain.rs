@@ -150,6 +150,26 @@ impl Chain {
         })
     }
 
+    /// Seals the block of `tag` with the result of `create_plan` instead of the planner's, if it
+    /// reads at its base and no later block can read below it. The planner then needs none of its
+    /// summaries (P2).
+    pub(super) fn seal_lone_block(
+        &mut self,
+        tag: Tag,
+        create_plan: impl FnOnce() -> Option<Plan>,
+    ) -> Option<Plan> {
+        let is_lone = self.unsealed.len() == 1
+            && self.pushed_count == 0
+            && self.planner.is_some()
+            && (self.unsealed[0].tag, self.unsealed[0].read_height)
+                == (tag, tag.session.base_version.height)
+            && !self.awaits_descendants(tag.session.height);
+        let plan = is_lone.then(create_plan)??;
+        self.unsealed.clear();
+        self.planner = Some(Box::new(ChainPlanner::new()));
+        Some(plan)
+    }
+
     pub(super) fn finish_step(&mut self, planner: Box<ChainPlanner>) {
         self.planner = Some(planner);
     }

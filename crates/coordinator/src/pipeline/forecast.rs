@@ -71,7 +71,7 @@ impl Forecaster {
     /// Returns whether subscribers await the news that the next block will read at `committed_height`.
     pub(super) fn poll_idle_commit(&mut self, committed_height: u64) -> bool {
         std::mem::replace(&mut self.idle_height, committed_height) != committed_height
-            && !self.subscribers.is_empty()
+            && self.has_subscribers()
     }
 
     /// Announces the seed and `executor` of the next chain, if either has changed.

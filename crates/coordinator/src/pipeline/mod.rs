@@ -36,6 +36,7 @@ use self::{
 };
 pub(crate) use self::{
     attempts::Planned,
+    batch_summaries::Compared,
     sessions::{Session, Sessions},
 };
 use crate::{
@@ -175,8 +176,17 @@ impl Pipeline {
         self.batch_summaries.set_runtime(build, runtime);
     }
 
-    pub(crate) fn insert_batch_summary(&mut self, shard: u16, batch: BatchSummary) {
-        self.batch_summaries.insert_summary(shard, batch);
+    pub(crate) fn insert_batch_summary(
+        &mut self,
+        shard: u16,
+        batch: BatchSummary,
+        outbox: &mut Outbox<Coordinator>,
+    ) {
+        self.batch_summaries.insert_summary(shard, batch, outbox);
+    }
+
+    pub(crate) fn handle_comparison(&mut self, compared: Compared) {
+        self.batch_summaries.handle_comparison(compared);
     }
 
     pub(crate) fn add_forecast_subscriber(&mut self, shard: u16, outbox: &mut Outbox<Coordinator>) {
