@@ -87,6 +87,8 @@ pub(crate) struct Checker {
     speculative_versions: BTreeMap<Hash, StateVersion>,
     /// The keys that shards have sent ahead, by replica and digest.
     stored_keys: HashMap<(NodeId, Hash), KeyList>,
+    /// The keys of the early reads, by replica and batch.
+    early_read_keys: HashMap<(NodeId, Hash), Vec<RequestedKeys>>,
     /// The keys of every read request, by shard and replica.
     read_keys: HashMap<ReadIdentity, Vec<RequestedKeys>>,
     pub(crate) replicas: BTreeMap<NodeId, ObservedReplica>,
@@ -202,6 +204,7 @@ impl Checker {
             streams: Vec::from_iter((0..topology.coordinator_count).map(|_| BTreeMap::new())),
             speculative_versions: BTreeMap::new(),
             stored_keys: HashMap::default(),
+            early_read_keys: HashMap::default(),
             read_keys: HashMap::default(),
             replicas: nodes.iter().filter_map(create_replica).collect(),
             led_epochs: vec![0; topology.coordinator_count.into()],

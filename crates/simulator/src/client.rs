@@ -280,10 +280,18 @@ impl<'a> Client<'a> {
         let block = match self.preloaded.get(&block_hash) {
             Some(batches) => {
                 checker.coverage.count_event("client.preloaded_block");
-                SubmittedBlock::from_batches(*block.context(), batches)
+                let probability = self.scenario.client.batch_manifest_probability;
+                (self.uploads).describe_batches(block, batches, probability, &mut checker.coverage)
             }
             None => self.send_runs(block, &mut checker.coverage),
         };
+        if self.preloaded.contains_key(&block_hash)
+            && block
+                .as_ref()
+                .is_ok_and(|it| it.source == RunSource::Sender)
+        {
+            self.poll_placement();
+        }
         let block =
             block.map_err(|error| violation!("P1", "a valid block was refused: {error}"))?;
         require!(

@@ -203,6 +203,9 @@ pub struct ClientProfile {
     pub preload_probability: f64,
     /// The time that shards usually get for a preloaded batch before its block is submitted.
     pub preload_lead: Duration,
+    /// The probability that a preloaded block is submitted as a manifest, whose batches the client
+    /// can supply again.
+    pub batch_manifest_probability: f64,
     /// Probability that the runs of a whole block are forwarded ahead of its request.
     pub forwarding_probability: f64,
     /// Probability that the client uploads a block's runs to the shards and submits a manifest.
@@ -242,6 +245,7 @@ impl Scenario {
                 reproposal_probability: 0.3,
                 preload_probability: 0.0,
                 preload_lead: Duration::ZERO,
+                batch_manifest_probability: 0.0,
                 forwarding_probability: 0.0,
                 upload_probability: 0.0,
                 unplaced_run_probability: 0.05,

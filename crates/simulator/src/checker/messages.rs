@@ -1,11 +1,13 @@
 //! Checks of the messages between nodes.
 
 use kiroa_protocol::{
-    Assignment, Body, Envelope, HeartbeatId, Leadership, LiveAttempt, LiveAttempts, Message, Phase,
-    RECEIPT_PARTITION, ReplicaHeartbeat, ReplicaStatus, SliceFailure, VersionReport, VotingStatus,
+    Assignment, Body, EarlyReadId, EarlyReadKeys, Envelope, HeartbeatId, Leadership, LiveAttempt,
+    LiveAttempts, Message, Phase, RECEIPT_PARTITION, ReplicaHeartbeat, ReplicaStatus, SliceFailure,
+    VersionReport, VotingStatus,
 };
 use kiroa_types::{
-    Hash, KeyList, LayoutPhase, NodeId, PartitionId, ValueList, limits::MAX_LIVE_SESSIONS,
+    Hash, KeyList, LayoutPhase, NodeId, PartitionId, StateVersion, ValueList,
+    limits::MAX_LIVE_SESSIONS,
 };
 
 use super::{Checker, Epoch, RequestedKeys, get_partition, identify_read};
@@ -32,6 +34,20 @@ impl Checker {
                     .insert((to, Hash::digest(keys.as_bytes())), keys.clone());
                 Ok(())
             }
+            (_, Message::EarlyRead { id, keys }) => {
+                let keys = match *keys {
+                    EarlyReadKeys::Listed(ref keys) => RequestedKeys::Listed(keys.clone()),
+                    EarlyReadKeys::Stored { digest, read_count } => {
+                        RequestedKeys::Stored { digest, read_count }
+                    }
+                };
+                let requests = self.early_read_keys.entry((to, id.run_digest)).or_default();
+                if !requests.contains(&keys) {
+                    requests.push(keys);
+                }
+                Ok(())
+            }
+            (_, Message::EarlyValues { id, values }) => self.check_early_values(from, id, values),
             (_, Message::ShardHeartbeat { live_attempts, .. }) => {
                 self.check_live_attempts(live_attempts)
             }
@@ -140,9 +156,47 @@ impl Checker {
             return Ok(());
         }
         let read = identify_read(to, from, tag, *id, *version);
-        let requests = self.read_keys.get(&read).into_iter().flatten();
+        self.check_values(
+            (from, base_version),
+            self.read_keys.get(&read),
+            values,
+            format_args!("{id:?} of {to}"),
+        )?;
+        self.coverage.count_event("check.read_reply");
+        Ok(())
+    }
+
+    /// P2: the reply to an early read holds the reference's values at the version that it names.
+    fn check_early_values(
+        &mut self,
+        from: NodeId,
+        id: &EarlyReadId,
+        values: &ValueList,
+    ) -> CheckResult {
+        if self.confirmed_results.is_none() {
+            let requests = self.early_read_keys.get(&(from, id.run_digest));
+            self.check_values(
+                (from, id.point.version),
+                requests,
+                values,
+                format_args!("{id:?}"),
+            )?;
+            self.coverage.count_event("check.early_values");
+        }
+        Ok(())
+    }
+
+    /// Checks that the `values` of the replica `from` answer one of `requests` at `version`.
+    fn check_values(
+        &self,
+        (from, version): (NodeId, StateVersion),
+        requests: Option<&Vec<RequestedKeys>>,
+        values: &ValueList,
+        read_name: std::fmt::Arguments<'_>,
+    ) -> CheckResult {
+        let requests = requests.into_iter().flatten();
         let requests = Vec::from_iter(requests.filter_map(|keys| self.resolve_keys(from, keys)));
-        let state = &self.oracle.get_version(base_version)?.state;
+        let state = &self.oracle.get_version(version)?.state;
         let is_answer = |keys: &KeyList, values: &ValueList| {
             keys.len() == values.len()
                 && keys
@@ -154,7 +208,7 @@ impl Checker {
         require!(
             requests.iter().any(|keys| is_answer(keys, values)),
             "P2",
-            "{from} answered {id:?} of {to} at version {base_version} with {:?}, expected {:?}",
+            "{from} answered {read_name} at version {version} with {:?}, expected {:?}",
             values.iter().collect::<Vec<_>>(),
             requests.first().map(|keys| keys
                 .as_keys()
@@ -162,7 +216,6 @@ impl Checker {
                 .map(|key| state.get_value(key))
                 .collect::<Vec<_>>())
         );
-        self.coverage.count_event("check.read_reply");
         Ok(())
     }
 

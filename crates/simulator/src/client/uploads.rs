@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_protocol::{
     BlockRun, RequestId, RunScheduler,
-    api::{ApiError, ManifestRun, Placement, Request, Response, RunSource, SubmittedBlock},
+    api::{
+        ApiError, BatchReference, ManifestRun, Placement, Request, Response, RunSource,
+        SubmittedBlock,
+    },
     get_epoch_owner,
 };
 use kiroa_shard::ShardRequest;
@@ -49,6 +52,28 @@ impl Uploads {
             served_requests: BTreeSet::new(),
             avoided_shards: BTreeSet::new(),
         }
+    }
+
+    /// Describes the preloaded `block` by its `batches`, or with `manifest_probability` by a manifest,
+    /// whose runs it then keeps.
+    pub(super) fn describe_batches(
+        &mut self,
+        block: &Block,
+        batches: &[BatchReference],
+        manifest_probability: f64,
+        coverage: &mut Coverage,
+    ) -> Result<SubmittedBlock, ApiError> {
+        if !self.random.draw_bool(manifest_probability) {
+            return SubmittedBlock::from_batches(*block.context(), batches);
+        }
+        coverage.count_event("client.batch_manifest");
+        let mut manifest = Vec::new();
+        for (batch, reference) in block.iter_batches().zip(batches) {
+            let run = Run::from_batch(batch)?;
+            manifest.push(ManifestRun::describe(&run, Some(reference.shard))?);
+            (self.runs).insert((block.context().height, reference.digest), run);
+        }
+        SubmittedBlock::from_manifest(*block.context(), &manifest, RunSource::Sender)
     }
 
     /// Cuts `block` anywhere, also into empty runs.

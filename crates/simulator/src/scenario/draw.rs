@@ -26,11 +26,18 @@ impl Scenario {
         scenario.draw_backlog(&mut Random::new(seed, 120));
         scenario.draw_long_jobs(&mut Random::new(seed, 111));
         scenario.draw_rules_change(&mut Random::new(seed, 131));
+        scenario.draw_preloading(&mut Random::new(seed, 142));
         let random = &mut Random::new(seed, 117);
         if random.draw_bool(0.2) {
             scenario.finalization_time = random.draw_log_uniform(millis(500), millis(30_000));
         }
         scenario
+    }
+
+    /// Lets a client that preloads submit manifests, and leave time for early summaries and reads.
+    fn draw_preloading(&mut self, random: &mut Random) {
+        self.client.batch_manifest_probability = random.choose_item(&[0.0, 0.5, 1.0]);
+        self.client.preload_lead *= random.choose_item(&[1, 3, 10]);
     }
 
     /// Delays single jobs in some phases that have faults, and require nothing until those end.
@@ -235,6 +242,7 @@ fn draw_client(seed: u64, random: &mut Random, interval: std::time::Duration) ->
         preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
         // About as long as a preparation and its keys take, so that the block races with both.
         preload_lead: millis(2),
+        batch_manifest_probability: 0.0,
         forwarding_probability: Random::new(seed, 4).choose_item(&[0.0, 0.0, 0.5, 1.0]),
         upload_probability: Random::new(seed, 40).choose_item(&[0.0, 0.5, 1.0, 1.0]),
         unplaced_run_probability: 0.05,

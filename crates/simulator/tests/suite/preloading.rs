@@ -1,7 +1,7 @@
 //! Blocks whose batches reach the shards ahead of them.
 
 use kiroa_protocol::Stage;
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, Scenario, Trigger};
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, Scenario, Trigger, Workload};
 use kiroa_types::NodeId;
 
 use crate::{
@@ -48,4 +48,60 @@ fn preloaded_batches_read_by_digest_and_send_fewer_bytes_after_their_ordering() 
         with_keys < without_keys,
         "{with_keys} of {without_keys} bytes"
     );
+}
+
+/// Returns a scenario whose batches arrive `lead_ms` before their blocks. Few have the fee recipient.
+fn build_lead_scenario(lead_ms: u64) -> Scenario {
+    let mut scenario = build_preloading_scenario();
+    scenario.client.preload_lead = millis(lead_ms);
+    if let Workload::Generated(profile) = &mut scenario.workload {
+        profile.max_transactions = 20;
+    }
+    scenario
+}
+
+#[test]
+fn most_slices_use_an_early_summary_and_early_values_although_the_seed_changes() {
+    let mut scenario = build_lead_scenario(20);
+    scenario.options.coordinator.chains_per_seed = 2;
+    scenario.client.batch_manifest_probability = 0.5;
+    let (coverage, errors) = collect_errors(scenario, "node.compared_blocks");
+    for name in ["batch_summary", "early_read"] {
+        let [hit_count, miss_count] =
+            ["hits", "misses"].map(|it| coverage.get_count(&format!("node.{name}_{it}")));
+        assert!(
+            hit_count > miss_count,
+            "{name}: {hit_count} hits, {miss_count} misses"
+        );
+    }
+    assert_eq!(errors, [""; 0]);
+}
+
+/// A block commits between the early reads of a batch and the batch's own block.
+#[test]
+fn p2_early_values_of_an_older_version_are_not_used() {
+    let mut scenario = build_lead_scenario(20);
+    scenario.client.burst_length = 4;
+    if let Workload::Generated(profile) = &mut scenario.workload {
+        profile.account_count = 8;
+    }
+    assert_scenario_passes(
+        scenario,
+        &["node.early_read_hits", "node.early_read_misses"],
+    );
+}
+
+#[test]
+fn manifest_commits_without_an_error_although_a_shard_loses_the_batch_that_it_summarized() {
+    let mut scenario = build_lead_scenario(20);
+    scenario.client.batch_manifest_probability = 1.0;
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let restart = |start| {
+        Fault::new(millis(start), millis(1), NodeId::Shard(1), crash.clone())
+            .with_trigger(Trigger::Stage(Stage::Received))
+    };
+    scenario.phases[1].faults = [1000, 4000, 7000].map(restart).into();
+    let (coverage, errors) = collect_errors(scenario, "node.batch_summary_hits");
+    assert!(coverage.get_count("client.supplied_run") > 0);
+    assert_eq!(errors, [""; 0]);
 }
