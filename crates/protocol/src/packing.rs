@@ -11,12 +11,13 @@
 //! An index names a key of the slice's read request, so only a replica that answered the request
 //! gets indexes.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, hint::select_unpredictable};
 
 use bytes::Bytes;
 use kiroa_types::{
     Hash, Key, KeyList, Update, UpdateListBuilder, Value,
     limits::{MAX_BLOCK_ACCESSES, MAX_VALUE_BYTES},
+    prefetch_line,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +27,6 @@ const INDEX_FLAG: u8 = 0x80;
 const FIRST_COUNTER_TAG: u8 = MAX_VALUE_BYTES as u8 + 1;
 const FIRST_CREDIT_TAG: u8 = FIRST_COUNTER_TAG + 9;
 const LAST_CREDIT_TAG: u8 = FIRST_CREDIT_TAG + 8;
-/// The smallest unpacked update: a key and the length byte of a deletion.
-const MIN_UPDATE_BYTES: usize = size_of::<Key>() + 1;
 
 /// A [`Contribution`] with packed updates.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +143,32 @@ fn take_number(rest: &mut &[u8], length: u8) -> Option<u64> {
     })
 }
 
+/// Returns the number of value bytes of an update with `tag`, which has no `INDEX_FLAG`.
+#[inline(always)]
+fn get_value_length(tag: u8) -> u8 {
+    let first_number_tag =
+        select_unpredictable(tag < FIRST_CREDIT_TAG, FIRST_COUNTER_TAG, FIRST_CREDIT_TAG);
+    select_unpredictable(
+        tag < FIRST_COUNTER_TAG,
+        tag,
+        tag.wrapping_sub(first_number_tag),
+    )
+}
+
+/// Removes an update from the front of `rest`. Returns its key, its tag without `INDEX_FLAG`, and
+/// the bytes from its value on.
+#[inline(always)]
+fn take_update<'a>(rest: &mut &'a [u8], keys: &'a [Key]) -> Option<(&'a [u8; 32], u8, &'a [u8])> {
+    let tag = *rest.split_off_first()?;
+    let key = match tag & INDEX_FLAG {
+        0 => rest.split_off(..size_of::<Key>())?.as_array()?,
+        _ => &keys.get(take_number(rest, 2)? as usize)?.0,
+    };
+    let (tag, value) = (tag & !INDEX_FLAG, *rest);
+    *rest = rest.get(get_value_length(tag).into()..)?;
+    (tag <= LAST_CREDIT_TAG).then_some((key, tag, value))
+}
+
 impl PackedContribution {
     /// Returns the contribution; `None` if the updates are malformed, or refer to another key list
     /// than `read_keys`.
@@ -154,39 +179,34 @@ impl PackedContribution {
                 .as_keys(),
             None => &[],
         };
-        let mut builder =
-            UpdateListBuilder::with_capacity(self.updates.len() / MIN_UPDATE_BYTES + keys.len());
-        let mut rest = &self.updates[..];
+        // The keys arrived long ago, so the first pass prefetches them. It also sizes the result.
+        let (mut rest, mut update_count) = (&self.updates[..], 0);
+        while !rest.is_empty() {
+            let (key, ..) = take_update(&mut rest, keys)?;
+            prefetch_line(&key[0]);
+            prefetch_line(&key[key.len() - 1]);
+            update_count += 1;
+        }
         // Indexes expand, so the size of the message does not bound that of the result.
-        for _ in 0..=MAX_BLOCK_ACCESSES {
-            let Some(&tag) = rest.split_off_first() else {
-                let (slice, receipts) = (self.slice, self.receipts.clone());
-                return Some(Contribution {
-                    slice,
-                    part: self.part,
-                    updates: builder.finish(),
-                    receipts,
-                });
-            };
-            let key = match tag & INDEX_FLAG {
-                0 => Hash(*rest.split_off(..size_of::<Key>())?.as_array()?),
-                _ => *keys.get(take_number(&mut rest, 2)? as usize)?,
-            };
-            match tag & !INDEX_FLAG {
-                length @ ..FIRST_COUNTER_TAG => {
-                    builder.push_set(&key, &Value::new(rest.split_off(..usize::from(length))?)?)
+        let update_count = Some(update_count).filter(|&count| count <= MAX_BLOCK_ACCESSES)?;
+        let mut builder = UpdateListBuilder::with_capacity(update_count);
+        rest = &self.updates[..];
+        while let Some((key, tag, mut value)) = take_update(&mut rest, keys) {
+            let (key, length) = (&Hash(*key), get_value_length(tag));
+            match tag {
+                ..FIRST_COUNTER_TAG => builder.push_set(key, &Value::new(&value[..length.into()])?),
+                FIRST_COUNTER_TAG..FIRST_CREDIT_TAG => {
+                    builder.push_set(key, &Value::from_counter(take_number(&mut value, length)?))
                 }
-                tag @ ..FIRST_CREDIT_TAG => builder.push_set(
-                    &key,
-                    &Value::from_counter(take_number(&mut rest, tag - FIRST_COUNTER_TAG)?),
-                ),
-                tag @ ..=LAST_CREDIT_TAG => {
-                    builder.push_credit(&key, take_number(&mut rest, tag - FIRST_CREDIT_TAG)?)
-                }
-                _ => return None,
+                _ => builder.push_credit(key, take_number(&mut value, length)?),
             }
         }
-        None
+        Some(Contribution {
+            slice: self.slice,
+            part: self.part,
+            updates: builder.finish(),
+            receipts: self.receipts.clone(),
+        })
     }
 }
 
