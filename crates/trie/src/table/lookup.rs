@@ -27,7 +27,7 @@ const MAX_SCAN_RECORDS: usize = 16;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Location {
     pub(super) entry: BucketEntry,
-    depth: u32,
+    pub(super) depth: u32,
 }
 
 impl Location {

@@ -8,7 +8,10 @@ use crate::{
     buffer::prefetch_lines,
     changes::REFERENCE_BITS,
     subtree_hasher::SubtreeHasher,
-    table::{BUCKET_LINES, BURST_SIZE, Table, lookup::find_record},
+    table::{
+        BUCKET_LINES, BURST_SIZE, Table,
+        lookup::{find_record, locate_runs},
+    },
 };
 
 /// Buckets that are hashed together: enough to fill the lanes, few enough to stay in cache.
@@ -49,18 +52,17 @@ impl Table {
         // The entry and the bucket of each key that exists.
         let mut present = Vec::with_capacity(keys.len());
         for burst in keys.chunks(BURST_SIZE) {
-            let find_bucket = |key: &&Key| shape.find_bucket(key.get_prefix());
-            (burst.iter().map(find_bucket)).for_each(|node| self.prefetch_entry(node));
-            let runs = (burst.iter().map(find_bucket)).map(|node| {
-                let entry = self.get_entry(node);
-                let is_small = entry.count_records() <= MAX_DIVIDED_COUNT;
-                (is_small && entry.get_branch().is_none()).then(|| entry.to_range())
-            });
-            for run in runs.clone().flatten() {
-                prefetch_lines::<BUCKET_LINES, _>(&records[run]);
+            let locations = locate_runs(burst.len(), |index| (self, burst[index].get_prefix()));
+            for location in &locations[..burst.len()] {
+                prefetch_lines::<BUCKET_LINES, _>(&records[location.entry.to_range()]);
             }
-            for (&&key, run) in burst.iter().zip(runs) {
-                let Some(run) = run else { continue };
+            for (&&key, location) in burst.iter().zip(&locations) {
+                let (run, depth) = (location.entry.to_range(), location.depth);
+                if run.len() > MAX_DIVIDED_COUNT
+                    || depth > find_bucket_range(shape, key.get_prefix()).depth
+                {
+                    continue;
+                }
                 let mut entry = Entry {
                     key,
                     is_valid: true,
@@ -69,7 +71,6 @@ impl Table {
                 if let Some(offset) = find_record(&records[run.clone()], &key) {
                     entry.record_index = (run.start + offset) as u32;
                     entry.slot = records[run.start + offset].slot;
-                    let depth = find_bucket_range(shape, key.get_prefix()).depth;
                     present.push((insertion.entries.len(), offset, depth, run));
                 }
                 insertion.entries.push(entry);
@@ -97,12 +98,16 @@ impl Table {
     /// allocations stay within them.
     pub(crate) fn insert_prepared_keys(&mut self, mut insertion: Insertion, max_bytes: usize) {
         let prepared = &mut self.prepared;
+        let previous_expiry = prepared.last_expiry;
         prepared.last_expiry = prepared.delta_count + MAX_DELTA_COUNT;
         let expiry = prepared.last_expiry as u8;
         for &index in &insertion.renewed_indexes {
             prepared.entries[index].expiry = expiry;
         }
-        prepared.evict_entries();
+        // Only a delta invalidates an entry or makes it expire.
+        if prepared.last_expiry > previous_expiry {
+            prepared.evict_entries();
+        }
         insertion.entries.retain_mut(|entry| {
             let siblings = &insertion.siblings[entry.locate_siblings()];
             let has_room = prepared.siblings.len() + siblings.len() <= max_bytes / 3 / 32
