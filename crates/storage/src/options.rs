@@ -13,7 +13,8 @@ pub struct Options {
     /// A log segment that has reached this size is followed by a new one.
     pub log_segment_bytes: u64,
     /// A frame of up to an eighth of this size that reaches unwritten space is followed by this many
-    /// zeros, so that the next frames overwrite. See `journal/log-format.md`.
+    /// zeros, so that the next frames overwrite. A frame of commits alone is followed by enough for
+    /// the next block, up to 16 times as many. See `journal/log-format.md`.
     pub log_fill_bytes: usize,
     /// Number of committed blocks, with their receipts, that log truncation retains.
     pub retained_block_count: u64,

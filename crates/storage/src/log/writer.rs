@@ -16,6 +16,9 @@ use crate::{
     sealed::append_encoding,
 };
 
+/// The zeros that are written for one large frame are at most this many times `log_fill_bytes`.
+const MAX_FILL_FACTOR: usize = 16;
+
 /// The position of an unused segment whose file holds only sectors from that position on.
 pub(crate) struct Spare(u64);
 
@@ -56,6 +59,8 @@ pub(crate) struct LogWriter {
     synced_end: u64,
     /// The current segment's file has been written up to this position.
     written_end: u64,
+    /// The size of the last frame that had a block.
+    block_frame_bytes: usize,
     /// Length of the current segment's file.
     file_length: u64,
     /// Whether the current segment existed when the log was opened.
@@ -95,6 +100,7 @@ impl LogWriter {
             end,
             synced_end: end,
             written_end: end,
+            block_frame_bytes: 0,
             file_length: end - segment,
             extent_file,
             is_segment_inherited: true,
@@ -136,7 +142,10 @@ impl LogWriter {
         let index_entries: Vec<_> = entries.iter().map(encode_entry).collect();
         let mut frame = encode_frame(&mut contents, self.end, self.synced_end);
         let frame_end = self.end + frame.len() as u64;
-        frame.resize(frame.len() + self.count_fill_bytes(frame.len()), 0);
+        if entries.iter().any(|it| matches!(it, LogEntry::Block(_))) {
+            self.block_frame_bytes = frame.len();
+        }
+        frame.resize(frame.len() + self.count_fill_bytes(entries, frame.len()), 0);
         self.file.write_at(self.end - self.segment, &frame)?;
         self.written_end = self.written_end.max(self.end + frame.len() as u64);
         self.end = frame_end;
@@ -163,14 +172,20 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Returns the number of zeros to write after the next frame, which has `frame_bytes`.
-    fn count_fill_bytes(&self, frame_bytes: usize) -> usize {
-        let frame_end = self.end + frame_bytes as u64;
-        if frame_end <= self.written_end || frame_bytes > self.options.log_fill_bytes / 8 {
+    /// Returns the number of zeros to write after the next frame, which has `entries` in `frame_bytes`.
+    fn count_fill_bytes(&self, entries: &[LogEntry], frame_bytes: usize) -> usize {
+        let (frame_end, min_bytes) = (self.end + frame_bytes as u64, self.options.log_fill_bytes);
+        // Commits have a frame of their own only between blocks, so that one delays no block.
+        let next_bytes = match entries.iter().all(|it| matches!(it, LogEntry::Commit(_))) {
+            true => (self.block_frame_bytes / 4 * 5).min(MAX_FILL_FACTOR * min_bytes),
+            false => 0,
+        };
+        let free_bytes = (self.options.log_segment_bytes).saturating_sub(frame_end - self.segment);
+        let required_end = frame_end + free_bytes.min(next_bytes as u64);
+        if required_end <= self.written_end || frame_bytes > min_bytes / 8 {
             return 0;
         }
-        let free_bytes = (self.options.log_segment_bytes).saturating_sub(frame_end - self.segment);
-        let fill_bytes = free_bytes.min(self.options.log_fill_bytes as u64) as usize;
+        let fill_bytes = free_bytes.min(min_bytes.max(next_bytes) as u64) as usize;
         fill_bytes - fill_bytes % FRAME_ALIGNMENT
     }
 
@@ -358,6 +373,13 @@ mod tests {
 
     const FRAME_BYTES: u64 = FRAME_ALIGNMENT as u64;
 
+    fn create_genesis_header() -> CommittedHeader {
+        CommittedHeader {
+            header: kiroa_types::Header::from_genesis_root(kiroa_types::Hash::ZERO),
+            subtree_root: kiroa_types::SubtreeRoot::Empty,
+        }
+    }
+
     /// Continues the log with a segment of one frame that ends at `end`, and reuses the file of the
     /// segment at `positions` for the segment after it.
     fn reuse_segment(directory: &Directory, positions: Range<u64>, end: u64) -> LogWriter {
@@ -371,6 +393,31 @@ mod tests {
         writer.add_spares(Vec::from_iter(spare));
         writer.rotate_segment().unwrap();
         writer
+    }
+
+    #[test]
+    fn commit_between_large_blocks_writes_the_space_of_the_next_and_no_other_entry_does() {
+        let options = Options::default();
+        let directory = Directory::new(Arc::new(MemoryDisk::new()));
+        let mut writer = LogWriter::create(&directory, &options).unwrap();
+        let block = LogEntry::Block(crate::BlockRecord {
+            version: Default::default(),
+            base_version: Default::default(),
+            block_hash: kiroa_types::Hash::ZERO,
+            epoch: 1,
+            write_set: vec![1; 3 * options.log_fill_bytes].into(),
+            write_set_digest: kiroa_types::Hash::ZERO,
+            receipts: Default::default(),
+            builds: Vec::new(),
+        });
+        let commit = LogEntry::Commit(create_genesis_header());
+        for (entry, is_overwritten) in [(LogEntry::PromisedEpoch(2), false), (commit, true)] {
+            writer.write_frame(std::slice::from_ref(&block)).unwrap();
+            writer.write_frame(&[entry]).unwrap();
+            let file_length = writer.file.get_length().unwrap();
+            writer.write_frame(std::slice::from_ref(&block)).unwrap();
+            assert_eq!(writer.get_end() <= file_length, is_overwritten);
+        }
     }
 
     #[test]
@@ -395,10 +442,7 @@ mod tests {
                 log_start: TAG_PERIOD_BYTES,
                 ..Manifest::default()
             };
-            let header = CommittedHeader {
-                header: kiroa_types::Header::from_genesis_root(kiroa_types::Hash::ZERO),
-                subtree_root: kiroa_types::SubtreeRoot::Empty,
-            };
+            let header = create_genesis_header();
             let (index, _) =
                 scan_log(&directory, &Options::for_tests(), &manifest, header).unwrap();
             assert_eq!((index.promised_epoch, index.end), (3, writer.get_end()));
