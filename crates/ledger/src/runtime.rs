@@ -366,6 +366,14 @@ impl CompactRuntime for Ledger {
         }
     }
 
+    fn append_expected_record(&self, height: u64, transaction: &[u8], record: &mut Vec<u8>) {
+        let context = BlockContext {
+            height,
+            fee_recipient: Default::default(),
+        };
+        self.append_record(&context, transaction, true, record);
+    }
+
     fn execute_record(&self, _: &BlockContext, record: &[u8], state: &mut SlotState<'_>) -> u8 {
         execute_single_transfer(record, state).unwrap_or_else(|| execute_any_record(record, state))
     }

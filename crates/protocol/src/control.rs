@@ -159,6 +159,24 @@ pub enum Message {
         /// The values, in request order.
         values: ValueList,
     },
+    /// Shard to the expected serial executor, from protocol 7 on: what a preloaded batch determines of
+    /// its request. It only fills a cache.
+    StoreTemplate {
+        /// Digest of the batch.
+        batch_digest: Hash,
+        /// In the shard's encoding.
+        template: Bytes,
+    },
+    /// Answers a [`Message::StoreTemplate`], and follows its eviction. It is advice: a request that
+    /// names a missing template costs a round trip.
+    TemplateStatus {
+        /// Digest of the batch.
+        batch_digest: Hash,
+        /// Digest of the template.
+        digest: Hash,
+        /// Whether the sender has the template.
+        is_stored: bool,
+    },
 }
 
 impl From<Envelope> for Message {
@@ -192,6 +210,7 @@ impl Message {
             Self::DiskProgress | Self::ForecastRequest | Self::ChainForecast(_) => false,
             Self::StolenTime { .. } => false,
             Self::BatchSummary(_) | Self::EarlyRead { .. } | Self::EarlyValues { .. } => false,
+            Self::StoreTemplate { .. } | Self::TemplateStatus { .. } => false,
             _ => !self.is_poll(),
         }
     }
@@ -224,6 +243,7 @@ impl Message {
                 Self::PathProbe(probe) => probe.padding.len(),
                 Self::CatchUp(bytes) | Self::OpenBuckets { buckets: bytes, .. } => bytes.len(),
                 Self::StoreKeys(keys) | Self::OpenKeys { keys, .. } => keys.as_bytes().len(),
+                Self::StoreTemplate { template, .. } => template.len(),
                 Self::Run(block_run) => block_run.run.count_bytes(),
                 Self::ReplicaStatus(status) | Self::DivergentStatus(_, status) => status
                     .versions

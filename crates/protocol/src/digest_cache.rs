@@ -43,8 +43,8 @@ impl<T> DigestCache<T> {
         *self = Self::new(self.max_bytes);
     }
 
-    /// Adds `value`, which has `byte_count` bytes, as the newest entry.
-    pub fn insert_value(&mut self, digest: Hash, value: T, byte_count: usize) {
+    /// Adds `value`, which has `byte_count` bytes, as the newest entry. Returns the evicted values.
+    pub fn insert_value(&mut self, digest: Hash, value: T, byte_count: usize) -> Vec<T> {
         self.take_value(&digest);
         let entry = Entry {
             sequence: (self.digests.last_key_value()).map_or(0, |(last, _)| last + 1),
@@ -54,7 +54,7 @@ impl<T> DigestCache<T> {
         self.byte_count += entry.byte_count;
         self.digests.insert(entry.sequence, digest);
         self.entries.insert(digest, entry);
-        self.evict_values();
+        self.evict_values()
     }
 
     /// Records that the value of `digest` now has `byte_count` bytes.
@@ -67,12 +67,14 @@ impl<T> DigestCache<T> {
         }
     }
 
-    fn evict_values(&mut self) {
+    fn evict_values(&mut self) -> Vec<T> {
+        let mut evicted = Vec::new();
         while self.byte_count > self.max_bytes
             && let Some((_, &oldest)) = self.digests.first_key_value()
         {
-            self.take_value(&oldest);
+            evicted.extend(self.take_value(&oldest));
         }
+        evicted
     }
 
     /// Returns the value of `digest`.

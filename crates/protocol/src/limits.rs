@@ -121,6 +121,8 @@ impl Message {
             | Self::ChainForecast(_)
             | Self::CatchUp(_)
             | Self::StolenTime { .. }
+            | Self::StoreTemplate { .. }
+            | Self::TemplateStatus { .. }
             | Self::KeySubscription { .. }
             | Self::OpenKeys { .. }
             | Self::OpenBuckets { .. }

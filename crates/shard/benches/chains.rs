@@ -5,6 +5,7 @@
 //! timed in separate passes, as they have a machine's caches to themselves. Every block is checked
 //! against the reference. Only the planner uses several threads, up to `RAYON_NUM_THREADS`.
 
+#[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/suite/support/pipeline.rs"]
 mod pipeline;
 
@@ -101,7 +102,7 @@ fn run_chain(
             &Ledger,
             block.context(),
             read_height,
-            &pipeline.requests,
+            (&pipeline.requests, &[]),
             0..slice_count,
         );
         let replies = replies.unwrap();
@@ -152,7 +153,7 @@ fn measure_ordered_share(blocks: &[Block], costs: &[Costs], depth: usize) -> f64
             .unwrap();
         for slice in (0..slice_count).rev() {
             let (start, request) = (Instant::now(), &requests[usize::from(slice)]);
-            executor.add_request(&Ledger, slice, request).unwrap();
+            executor.add_request(&Ledger, slice, request, None).unwrap();
             times[usize::from(slice == 0)] += start.elapsed();
         }
     }
@@ -178,7 +179,7 @@ fn print_row(label: &str, blocks: &[Block], costs: &[Costs], depth: usize) {
                 &Ledger,
                 block,
                 read_height,
-                requests,
+                (requests, &[]),
                 0..requests.len(),
             )
             .unwrap();

@@ -4,6 +4,7 @@
 //! The *serial path* runs from the arrival of base values to the last output. Each figure is the
 //! best of several runs, and the outputs of one run are checked against the reference.
 
+#[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/suite/support/pipeline.rs"]
 mod pipeline;
 
@@ -100,7 +101,7 @@ impl TimedPipeline<'_> {
                     &Ledger,
                     block,
                     block.height - 1,
-                    &self.pipeline.requests,
+                    (&self.pipeline.requests, &[]),
                     0..SLICE_COUNT,
                 );
                 self.processor_time += start.elapsed();

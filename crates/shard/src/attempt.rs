@@ -15,16 +15,21 @@ use kiroa_protocol::{
 use kiroa_types::{Hash, KeyList, NodeId, Topology, ValueList};
 
 use crate::{
-    ExecutionError, ExecutorInput, Progress, Shard, ShardCompletion, SliceContext, SliceExecutor,
+    DependencyMessage, ExecutionError, ExecutorInput, Progress, RequestTemplate, Shard,
+    ShardCompletion, SliceContext, SliceExecutor,
     counters::Counters,
     early_reads::RetentionWait,
     exchange::{Exchange, Receipt},
-    execution::ChangedKeys,
+    execution::{
+        ChangedKeys, MISSING_TEMPLATE_ROUND, SHORT_REQUEST_ROUND, TEMPLATE_REQUEST_ROUND,
+        attach_template,
+    },
     outputs::{RetainedKeys, pack_outputs},
     prefetch::{HedgePolicy, PartitionRead},
     preparation::{Preparations, StoredKeys},
     serial_work::SerialWork,
     shard::Completion,
+    templates::TemplateStore,
     verification::Verification,
     verification_meter::VerificationMeter,
 };
@@ -39,6 +44,7 @@ pub(crate) struct Environment {
     pub(crate) key_subscribers: BTreeSet<NodeId>,
     /// The newest one of the fence's epoch.
     pub(crate) forecast: Option<ChainForecast>,
+    pub(crate) templates: TemplateStore,
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) verification_meter: VerificationMeter,
     pub(crate) counters: Counters,
@@ -187,6 +193,8 @@ pub(crate) struct SliceState {
     retention_wait: RetentionWait,
     /// The keys to which the output may refer.
     retained_keys: Vec<RetainedKeys>,
+    /// The template of a short request, until a serial executor has asked for it.
+    template: Option<Arc<RequestTemplate>>,
     /// The completed jobs, without those of `verification`.
     job_count: u64,
 }
@@ -341,10 +349,14 @@ impl Attempt {
                 scope.environment.counters.prepared_slices += 1;
                 state.stored_keys = batch.stored_keys;
                 state.early_values = batch.early_reads.into_values(scope.live);
+                let chain = self.exchange.assignment().and_then(|it| it.chain);
+                state.template = (batch.template.zip(chain))
+                    .and_then(|(template, chain)| template.select_for_chain(&chain));
                 batch.declaration
             });
             let executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
-                .with_declaration(declaration);
+                .with_declaration(declaration)
+                .with_template(state.template.clone());
             (state.executor, state.verification) = (Some(Box::new(executor)), Some(run.clone()));
             state.run = Some(run.clone());
             state.advance_slice(slice, scope);
@@ -395,6 +407,9 @@ impl Attempt {
                         source: TaskId { round, slice },
                         payload,
                     },
+                    Err(_) if round == MISSING_TEMPLATE_ROUND => {
+                        return self.supply_template(destination, scope);
+                    }
                     Err(_) => ExecutorInput::SerialReply(payload),
                 };
                 // A request stays in the exchange until it is next in the chain.
@@ -403,6 +418,27 @@ impl Attempt {
             Receipt::Copy => {}
             Receipt::Divergent => scope.report_failure(destination, SliceFailure::Divergence),
             Receipt::AboveLimit => self.fail_slice(destination, scope),
+        }
+    }
+
+    /// Repeats the short request of `slice` with its template, once a serial executor has asked for
+    /// that. The question can precede the request if the slice has another host.
+    fn supply_template(&mut self, slice: u16, scope: &mut Scope<'_>) {
+        let exchange = &mut self.exchange;
+        if (exchange.find_payload((SERIAL_SLICE, slice, MISSING_TEMPLATE_ROUND))).is_some()
+            && let Some(request) =
+                exchange.find_sent_payload((slice, SERIAL_SLICE, SHORT_REQUEST_ROUND))
+            && let Some(template) = self
+                .slices
+                .get_mut(&slice)
+                .and_then(|it| it.template.take())
+        {
+            let message = DependencyMessage {
+                destination: SERIAL_SLICE,
+                round: TEMPLATE_REQUEST_ROUND,
+                payload: attach_template(request, &template),
+            };
+            exchange.send_message(slice, message, scope);
         }
     }
 
@@ -579,6 +615,7 @@ impl Attempt {
         );
         state.executor = Some(completion.executor);
         state.advance_slice(slice, scope);
+        self.supply_template(slice, scope);
     }
 }
 

@@ -15,6 +15,8 @@ kiroa_protocol::define_counters! {
     stored_reads: "Reads that named a preloaded batch's keys by their digest, and were answered.",
     stored_key_misses: "Reads repeated because the replica lacked the keys of a preloaded batch.",
     serial_request_bytes: "Bytes of the requests that it started as a serial executor.",
+    short_requests: "Requests that it started as a serial executor with a template that it had before.",
+    template_misses: "Requests whose template it lacked as a serial executor, and asked for.",
     read_hedges: "Read requests repeated after a refusal, an unreachable replica or a delay.",
     failed_slices: "Slices given up because of an invalid input or a missing batch.",
     unexpected_messages: "Messages dropped because of their kind or their sender.",

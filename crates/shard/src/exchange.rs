@@ -6,7 +6,11 @@ use bytes::Bytes;
 use kiroa_protocol::{Assignment, Body, MAX_MESSAGE_BYTES, SERIAL_SLICE};
 use kiroa_types::NodeId;
 
-use crate::{DependencyMessage, attempt::Scope};
+use crate::{
+    DependencyMessage,
+    attempt::Scope,
+    execution::{FULL_REQUEST_ROUND, find_template_digest},
+};
 
 /// Bound on the bytes of the messages that a shard retains for one attempt.
 const MAX_RECEIVED_BYTES: usize = 4 * MAX_MESSAGE_BYTES;
@@ -89,6 +93,14 @@ impl Exchange {
     pub(crate) fn record_payload(&mut self, key: (u16, u16, u8), payload: &Bytes) -> Receipt {
         match self.received.entry(key) {
             Entry::Occupied(first) if first.get() == payload => Receipt::Copy,
+            // Two hosts of a slice can have templates of different heights. Either request is valid.
+            Entry::Occupied(first)
+                if key.1 == SERIAL_SLICE
+                    && key.2 != FULL_REQUEST_ROUND
+                    && find_template_digest(first.get()) != find_template_digest(payload) =>
+            {
+                Receipt::Copy
+            }
             Entry::Occupied(_) => Receipt::Divergent,
             Entry::Vacant(_) if self.received_bytes + payload.len() > MAX_RECEIVED_BYTES => {
                 Receipt::AboveLimit
@@ -100,16 +112,16 @@ impl Exchange {
         }
     }
 
-    /// Returns the request of `slice` to the serial executor, if it has arrived.
-    pub(crate) fn find_request(&self, slice: u16) -> Option<&Bytes> {
-        self.received.get(&(slice, SERIAL_SLICE, 0))
+    /// Returns the payload with a source, destination and round, if it has arrived.
+    pub(crate) fn find_payload(&self, key: (u16, u16, u8)) -> Option<&Bytes> {
+        self.received.get(&key)
     }
 
-    pub(crate) fn list_missing_requests(&self) -> Vec<u16> {
-        let slice_count = (self.assignment()).map_or(0, |assignment| assignment.placements.len());
-        (0..slice_count as u16)
-            .filter(|&slice| self.find_request(slice).is_none())
-            .collect()
+    /// Returns the payload with a source, destination and round, if this shard has sent it.
+    pub(crate) fn find_sent_payload(&self, key: (u16, u16, u8)) -> Option<&Bytes> {
+        let mut messages = self.sent.iter();
+        let found = messages.find(|(source, it)| (*source, it.destination, it.round) == key);
+        found.map(|(_, message)| &message.payload)
     }
 
     /// Keeps `body`, which has `byte_count` bytes, until the next assignment, if there is room.

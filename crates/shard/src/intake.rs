@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kiroa_planner::{Fingerprinter, KEY_DIGEST_PROTOCOL_VERSION};
 use kiroa_protocol::{
-    Assignment, BlockRun, JobClass, LiveAttempt, LiveAttempts, Metrics, Outbox, SERIAL_SLICE,
-    SliceFailure,
+    Assignment, BlockRun, ChainForecast, JobClass, LiveAttempt, LiveAttempts, Metrics, Outbox,
+    SERIAL_SLICE, SliceFailure,
 };
 use kiroa_types::{BlockError, Hash, ParsedRun, Partitioning, Runtime};
 
@@ -16,6 +16,7 @@ use crate::{
     runs::{RunStore, UNORDERED_HEIGHT},
     serial_work::SerialWork,
     shard::Completion,
+    templates::TemplateSender,
     verification::{Verification, VerifiedChunk, estimate_retained_bytes},
 };
 
@@ -43,6 +44,7 @@ pub(crate) struct Intake {
     options: ShardOptions,
     store: RunStore,
     pub(crate) preparations: Preparations,
+    pub(crate) template_sender: TemplateSender,
     committed_height: u64,
     live_attempt_count: usize,
     unparsed_bytes: usize,
@@ -79,6 +81,7 @@ impl Intake {
             options,
             store: RunStore::new(options.max_preloaded_bytes),
             preparations: Preparations::new(partitioning, &options),
+            template_sender: TemplateSender::default(),
             committed_height: 0,
             live_attempt_count: 0,
             unparsed_bytes: 0,
@@ -287,6 +290,13 @@ impl Intake {
                 ShardCompletion(Completion::Verdicts(job.run(&*runtime)))
             });
         }
+    }
+
+    /// See [`TemplateSender::send_templates`].
+    pub(crate) fn send_templates(&mut self, forecast: &ChainForecast, outbox: &mut Outbox<Shard>) {
+        let batches = (&mut self.preparations, &self.store);
+        let chain = (&self.runtime, self.committed_height);
+        (self.template_sender).send_templates(forecast, chain, batches, outbox);
     }
 
     pub(crate) fn is_verifying(&self) -> bool {

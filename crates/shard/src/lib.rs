@@ -19,12 +19,13 @@ mod runs;
 mod serial_host;
 mod serial_work;
 mod shard;
+mod templates;
 mod verification;
 mod verification_meter;
 
 pub use execution::{
-    DependencyMessage, ExecutionError, ExecutorInput, Progress, SERIAL_SLICE, SerialExecutor,
-    SliceContext, SliceExecutor, UnorderedDeclaration,
+    DependencyMessage, ExecutionError, ExecutorInput, ParsedTemplate, Progress, RequestTemplate,
+    SERIAL_SLICE, SerialExecutor, SliceContext, SliceExecutor, UnorderedDeclaration,
 };
 pub use options::ShardOptions;
 pub use request::{BatchTooLarge, ShardRequest, ShardResponse};

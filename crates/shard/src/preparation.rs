@@ -18,8 +18,9 @@ use kiroa_types::{
 };
 
 use crate::{
-    Shard, ShardCompletion, ShardOptions, UnorderedDeclaration, attempt::Environment,
-    early_reads::EarlyReads, shard::Completion, verification::Verification,
+    RequestTemplate, Shard, ShardCompletion, ShardOptions, UnorderedDeclaration,
+    attempt::Environment, early_reads::EarlyReads, shard::Completion, templates::SentTemplate,
+    verification::Verification,
 };
 
 /// A slice's keys in one partition, as its replicas got them in a [`Message::StoreKeys`].
@@ -34,6 +35,9 @@ pub(crate) struct PreparedBatch {
     pub(crate) declaration: Arc<UnorderedDeclaration>,
     /// By partition; `None` if the keys are too few to be worth a message.
     pub(crate) stored_keys: Vec<Option<StoredKeys>>,
+    /// The memory that is reserved for `template`; `None` if the batch needs none.
+    pub(crate) template_bytes: Option<usize>,
+    pub(crate) template: Option<SentTemplate>,
     pub(crate) early_reads: EarlyReads,
     transaction_count: u32,
     is_whole_batch: bool,
@@ -46,7 +50,10 @@ impl PreparedBatch {
     fn count_bytes(&self) -> usize {
         let lists = self.stored_keys.iter().flatten();
         let key_bytes: usize = lists.map(|it| it.keys.as_bytes().len()).sum();
-        self.declaration.count_bytes() + key_bytes + self.early_reads.count_bytes()
+        self.declaration.count_bytes()
+            + key_bytes
+            + self.template_bytes.unwrap_or(0)
+            + self.early_reads.count_bytes()
     }
 }
 
@@ -60,7 +67,7 @@ enum Preparation {
 
 /// The result of a preparation's job.
 pub(crate) struct PreparationCompletion {
-    digest: Hash,
+    pub(crate) digest: Hash,
     partitioning: Partitioning,
     batch: Option<Box<PreparedBatch>>,
 }
@@ -103,6 +110,8 @@ fn prepare_batch(
     Some(PreparedBatch {
         stored_keys: lists.map(describe_keys).collect(),
         early_reads: EarlyReads::new(declaration.get_reads()),
+        template_bytes: RequestTemplate::estimate_bytes(&declaration, min_stored_key_count),
+        template: None,
         declaration: Arc::new(declaration),
         transaction_count: run.transactions.len() as u32,
         is_whole_batch: run.is_whole_batch,
@@ -196,6 +205,14 @@ impl Preparations {
             Preparation::Finished(batch) => Some((digest, &**batch)),
             Preparation::Queued { .. } => None,
         })
+    }
+
+    /// Returns the preparation of the batch with `digest`, if it is finished.
+    pub(crate) fn find_batch(&mut self, digest: &Hash) -> Option<&mut PreparedBatch> {
+        match self.cache.get_mut(digest)? {
+            Preparation::Finished(batch) => Some(batch),
+            Preparation::Queued { .. } => None,
+        }
     }
 
     pub(crate) fn request_pass(&mut self) {

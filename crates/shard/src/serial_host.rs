@@ -153,7 +153,7 @@ impl SerialHost {
         // the later one's cells (P1).
         let has_block = chain.is_some_and(|chain| chain.tag == Some(scope.live.get_tag()));
         let work = &mut attempt.serial_work;
-        let group = work.take_group(&attempt.exchange, has_block, scope)?;
+        let group = work.take_group(&mut attempt.exchange, has_block, scope)?;
         let chain = self.chains.entry(key).or_insert_with(|| {
             self.instance_count += 1;
             HostedChain {

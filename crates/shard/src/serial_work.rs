@@ -1,14 +1,33 @@
 //! A shard's work on one attempt as the serial executor of its chain.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_protocol::{SERIAL_SLICE, SliceFailure, SliceProgress};
 
 use crate::{
-    DependencyMessage, ExecutionError, SerialExecutor, SliceContext, attempt::Scope,
+    DependencyMessage, ExecutionError, ParsedTemplate, SerialExecutor, SliceContext,
+    attempt::Scope,
     exchange::Exchange,
+    execution::{
+        FULL_REQUEST_ROUND, MISSING_TEMPLATE_ROUND, SHORT_REQUEST_ROUND, TEMPLATE_REQUEST_ROUND,
+        detach_template, find_template_digest,
+    },
 };
+
+/// The request of one slice, in a form that the serial executor can use.
+enum Request {
+    Full(Bytes),
+    Short(Bytes, Arc<ParsedTemplate>),
+    WithTemplate(Bytes),
+}
+
+impl Request {
+    fn count_bytes(&self) -> usize {
+        let (Self::Full(bytes) | Self::Short(bytes, _) | Self::WithTemplate(bytes)) = self;
+        bytes.len()
+    }
+}
 
 /// After a block's last [`RequestGroup`], the replies, each with its slice.
 pub(crate) type GroupResult = Result<Vec<(u16, Bytes)>, ExecutionError>;
@@ -17,7 +36,7 @@ pub(crate) type GroupResult = Result<Vec<(u16, Bytes)>, ExecutionError>;
 pub(crate) struct RequestGroup {
     context: Arc<SliceContext>,
     /// In slice order.
-    requests: Vec<(u16, Bytes)>,
+    requests: Vec<(u16, Request)>,
     pub(crate) is_first: bool,
     pub(crate) is_last: bool,
 }
@@ -30,8 +49,16 @@ impl RequestGroup {
             executor.begin_block(&context.block, context.read_height, slice_count)?;
         }
         executor.check_block(&context.block, context.read_height)?;
-        for (slice, request) in &self.requests {
-            replies = executor.add_request(&*context.runtime, *slice, request)?;
+        for (slice, request) in self.requests {
+            let (request, template) = match request {
+                Request::Full(request) => (request, None),
+                Request::Short(request, template) => (request, Some(template)),
+                Request::WithTemplate(bytes) => detach_template(&bytes)
+                    .map(|(request, template)| (request, Some(Arc::new(template))))
+                    .ok_or(ExecutionError::MalformedRequest(slice))?,
+            };
+            replies =
+                executor.add_request(&*context.runtime, slice, &request, template.as_ref())?;
         }
         Ok(replies)
     }
@@ -44,6 +71,8 @@ pub(crate) struct SerialWork {
     context: Option<Arc<SliceContext>>,
     /// The slices whose requests no job has taken, in ascending order.
     remaining_slices: Vec<u16>,
+    /// For each slice whose short request was examined, its template, or `None` after a miss.
+    templates: BTreeMap<u16, Option<Arc<ParsedTemplate>>>,
     is_running: bool,
     job_count: u64,
 }
@@ -73,8 +102,19 @@ impl SerialWork {
     }
 
     pub(crate) fn describe_progress(&self, exchange: &Exchange) -> Option<SliceProgress> {
-        self.context.as_ref()?;
-        let missing_slices = exchange.list_missing_requests();
+        let slices = 0..self.context.as_ref()?.placements.len() as u16;
+        let has_request = |slice| {
+            let has_round = |round| {
+                exchange
+                    .find_payload((slice, SERIAL_SLICE, round))
+                    .is_some()
+            };
+            has_round(FULL_REQUEST_ROUND)
+                || has_round(TEMPLATE_REQUEST_ROUND)
+                || (has_round(SHORT_REQUEST_ROUND)
+                    && !matches!(self.templates.get(&slice), Some(None)))
+        };
+        let missing_slices = Vec::from_iter(slices.filter(|&slice| !has_request(slice)));
         Some(if self.is_finished() {
             SliceProgress::Finished
         } else if self.is_running || missing_slices.is_empty() {
@@ -84,32 +124,68 @@ impl SerialWork {
         })
     }
 
+    /// Returns the request of `slice` if one has arrived that can execute. Otherwise it asks once for
+    /// the template of a short one.
+    fn find_request(
+        &mut self,
+        slice: u16,
+        exchange: &mut Exchange,
+        scope: &mut Scope<'_>,
+    ) -> Option<Request> {
+        let find_round = |round| exchange.find_payload((slice, SERIAL_SLICE, round)).cloned();
+        if let Some(request) = find_round(FULL_REQUEST_ROUND) {
+            return Some(Request::Full(request));
+        }
+        if let Some(request) = find_round(TEMPLATE_REQUEST_ROUND) {
+            return Some(Request::WithTemplate(request));
+        }
+        let request = find_round(SHORT_REQUEST_ROUND)?;
+        let template = self.templates.entry(slice).or_insert_with(|| {
+            let environment = &mut *scope.environment;
+            let digest = find_template_digest(&request);
+            let template = digest.and_then(|digest| environment.templates.take_template(&digest));
+            environment.counters.short_requests += u64::from(template.is_some());
+            if template.is_none() {
+                environment.counters.template_misses += 1;
+                let message = DependencyMessage {
+                    destination: slice,
+                    round: MISSING_TEMPLATE_ROUND,
+                    payload: Bytes::new(),
+                };
+                exchange.send_message(SERIAL_SLICE, message, scope);
+            }
+            template
+        });
+        Some(Request::Short(request, template.clone()?))
+    }
+
     /// Returns the requests that have arrived and that no job has taken, if there are any.
     ///
     /// Unless the executor `has_block`, it has dropped what it got of this block, and gets that again.
     /// No reply has left before the last request, so that changes no message.
     pub(crate) fn take_group(
         &mut self,
-        exchange: &Exchange,
+        exchange: &mut Exchange,
         has_block: bool,
         scope: &mut Scope<'_>,
     ) -> Option<RequestGroup> {
-        let context = self.context.as_ref().filter(|_| !self.is_running)?;
+        let context = self.context.clone().filter(|_| !self.is_running)?;
         let slice_count = context.placements.len();
         if !has_block && self.remaining_slices.len() < slice_count {
             self.remaining_slices = (0..slice_count as u16).collect();
         }
         let (is_first, mut requests) = (self.remaining_slices.len() == slice_count, Vec::new());
-        self.remaining_slices.retain(|&slice| {
-            let request = exchange.find_request(slice);
-            requests.extend(request.map(|request| (slice, request.clone())));
-            request.is_none()
-        });
-        let byte_counts = requests.iter().map(|(_, request)| request.len() as u64);
+        for slice in std::mem::take(&mut self.remaining_slices) {
+            match self.find_request(slice, exchange, scope) {
+                Some(request) => requests.push((slice, request)),
+                None => self.remaining_slices.push(slice),
+            }
+        }
+        let byte_counts = requests.iter().map(|(_, it)| it.count_bytes() as u64);
         scope.environment.counters.serial_request_bytes += byte_counts.sum::<u64>();
         self.is_running = !requests.is_empty();
         self.is_running.then(|| RequestGroup {
-            context: context.clone(),
+            context,
             requests,
             is_first,
             is_last: self.remaining_slices.is_empty(),

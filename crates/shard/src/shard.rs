@@ -3,10 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiroa_protocol::{
-    Admitted, Backlogs, Body, Build, ChainForecast, Envelope, Fence, Input, LiveAttempt,
-    LiveAttempts, Machine, Message, Metrics, Outbox, PartitionReplicas, ReadPoint, RulesClaim,
-    RulesFence, SERIAL_SLICE, ShardStatus, SliceFailure, SliceProgress, SliceReport, Timestamp,
-    get_epoch_owner,
+    Admitted, Backlogs, Body, Build, ChainForecast, Envelope, Fence, Input, LiveAttempts, Machine,
+    Message, Metrics, Outbox, PartitionReplicas, ReadPoint, RulesClaim, RulesFence, SERIAL_SLICE,
+    ShardStatus, SliceFailure, SliceProgress, SliceReport, Timestamp, get_epoch_owner,
 };
 use kiroa_types::{
     BuildId, ClusterMembers, NodeId, ParsedRun, Partitioning, Runtime, StateVersion, Topology,
@@ -21,6 +20,7 @@ use crate::{
     prefetch::HedgePolicy,
     preparation::{PreparationCompletion, SummaryCompletion},
     serial_host::{SerialCompletion, SerialHost},
+    templates::{TemplateCompletion, TemplateOrigin, TemplateStore},
     verification::VerifiedChunk,
 };
 
@@ -49,6 +49,7 @@ pub(crate) enum Completion {
     Run(RunCompletion),
     Prepared(PreparationCompletion),
     Summarized(SummaryCompletion),
+    Template(TemplateCompletion),
     Probe(ProbeCompletion),
 }
 
@@ -71,6 +72,7 @@ impl Shard {
                 unreachable: BTreeSet::new(),
                 key_subscribers: BTreeSet::new(),
                 forecast: None,
+                templates: TemplateStore::new(options.max_preloaded_bytes),
                 hedge_policy: HedgePolicy::new(&options),
                 verification_meter: Default::default(),
                 counters: Counters::default(),
@@ -138,6 +140,26 @@ impl Shard {
                 }
                 _ => self.environment.counters.unexpected_messages += 1,
             },
+            Message::StoreTemplate {
+                batch_digest,
+                template,
+            } if matches!(from, NodeId::Shard(_)) => {
+                let origin = TemplateOrigin {
+                    sender: from,
+                    batch_digest,
+                };
+                let templates = &mut self.environment.templates;
+                templates.start_parsing((origin, template), self.committed.height, outbox);
+            }
+            Message::TemplateStatus {
+                batch_digest,
+                digest,
+                is_stored,
+            } if let NodeId::Shard(shard) = from => {
+                let (sender, preparations) =
+                    (&self.intake.template_sender, &mut self.intake.preparations);
+                sender.record_status(preparations, (&batch_digest, &digest), (shard, is_stored));
+            }
             Message::DiskProgress if matches!(from, NodeId::State { .. }) => {
                 self.environment.hedge_policy.record_progress(now, from)
             }
@@ -352,7 +374,26 @@ impl Shard {
                 self.intake.handle_verdicts(chunk, outbox);
                 self.visit_attempts(now, outbox, Attempt::advance_slices);
             }
+            Completion::Template(TemplateCompletion::Encoded {
+                batch_digest,
+                template,
+            }) => {
+                let intake = &mut self.intake;
+                (intake.template_sender).handle_encoded(
+                    &batch_digest,
+                    template,
+                    &mut intake.preparations,
+                );
+            }
+            Completion::Template(TemplateCompletion::Parsed {
+                origin,
+                byte_count,
+                template,
+            }) => {
+                (self.environment.templates).handle_parsed((origin, byte_count), template, outbox)
+            }
             Completion::Prepared(completion) => {
+                self.intake.template_sender.push_batch(completion.digest);
                 self.intake.preparations.handle_completion(completion);
                 self.request_forecast(outbox);
             }
@@ -367,17 +408,18 @@ impl Shard {
         }
     }
 
+    /// Returns whether a final block's messages could queue behind those of preloaded batches.
+    fn is_executing(&self) -> bool {
+        self.fence.iter_states().any(|(live, attempt)| {
+            live.is_final && (attempt.iter_progress()).any(|(_, it)| it != SliceProgress::Finished)
+        })
+    }
+
     /// Sends the keys, summaries and early reads of preloaded batches, unless a final block's messages
     /// could queue behind them.
     fn send_preparations(&mut self, now: Timestamp, outbox: &mut Outbox<Self>) {
-        let is_executing = |(live, attempt): (&LiveAttempt, &Attempt)| {
-            live.is_final
-                && attempt
-                    .iter_progress()
-                    .any(|(_, it)| it != SliceProgress::Finished)
-        };
-        let preparations = &mut self.intake.preparations;
-        if preparations.is_pass_due() && !self.fence.iter_states().any(is_executing) {
+        if self.intake.preparations.is_pass_due() && !self.is_executing() {
+            let preparations = &mut self.intake.preparations;
             preparations.start_summaries(
                 (self.build.id, self.committed.height),
                 &self.environment,
@@ -393,6 +435,20 @@ impl Shard {
                 let point = ReadPoint::from_watermark(live_attempts);
                 preparations.send_early_reads((now, point), &self.environment, outbox);
             }
+        }
+    }
+
+    /// Sends templates only while the serial executor is idle, as far as this shard can tell. They
+    /// have twice the bytes of the requests, so under a backlog they would cost throughput.
+    fn send_templates(&mut self, outbox: &mut Outbox<Self>) {
+        let live_attempts = self.fence.live_attempts();
+        if let Some(forecast) = self.environment.forecast
+            && self.intake.template_sender.has_work(&forecast)
+            && live_attempts.unlisted.is_empty()
+            && (live_attempts.attempts.iter().filter(|it| it.is_final)).count() <= 1
+            && !self.is_executing()
+        {
+            self.intake.send_templates(&forecast, outbox);
         }
     }
 
@@ -569,6 +625,7 @@ impl Machine for Shard {
             Input::Timeout => self.visit_attempts(now, outbox, Attempt::hedge_late_reads),
         }
         self.send_preparations(now, outbox);
+        self.send_templates(outbox);
         let meter = &mut self.environment.verification_meter;
         meter.set_busy(now, self.intake.is_verifying());
     }
@@ -604,6 +661,11 @@ impl Machine for Shard {
         );
         self.environment.counters.collect_metrics(metrics);
         self.intake.collect_metrics(metrics);
+        metrics.add_gauge(
+            "template_bytes",
+            "Memory of the request templates that it holds as the expected serial executor.",
+            self.environment.templates.count_bytes() as u64,
+        );
         let pending_count = (self.fence.iter_states())
             .flat_map(|(_, attempt)| attempt.iter_reads())
             .filter(|read| read.values.is_none())

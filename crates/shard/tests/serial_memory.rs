@@ -60,7 +60,7 @@ fn measure_execution(requests: Vec<Vec<u8>>) -> (bool, usize) {
         .unwrap();
     let mut slices = (0..).zip(&requests);
     let result =
-        slices.try_for_each(|(slice, it)| executor.add_request(&Ledger, slice, it).map(drop));
+        slices.try_for_each(|(slice, it)| executor.add_request(&Ledger, slice, it, None).map(drop));
     (result.is_ok(), PEAK_BYTES.load(Relaxed) - initial_bytes)
 }
 

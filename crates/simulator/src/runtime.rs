@@ -113,12 +113,18 @@ impl ObservedLedger {
                 .is_multiple_of(8)
     }
 
-    /// Returns the identifier of `transaction` in the log, and adds its entry.
-    fn register_transaction(&self, context: &BlockContext, transaction: &[u8]) -> u64 {
-        let id =
-            FixedState::default().hash_one((context.height, context.fee_recipient, transaction));
+    /// Returns the identifier in the log of the transaction with `digest` in the block with `context`.
+    fn derive_id(&self, context: &BlockContext, digest: u64) -> u64 {
+        let id = FixedState::default().hash_one((context.height, context.fee_recipient, digest));
         // The slots of a transaction depend on the schedule.
-        let id = id ^ self.version_2_height.load(Ordering::Relaxed);
+        id ^ self.version_2_height.load(Ordering::Relaxed)
+    }
+
+    /// Adds the entry of `transaction` to the log, and returns its digest. That is independent of the
+    /// block, so that a record can equal the one in a request template.
+    fn register_transaction(&self, context: &BlockContext, transaction: &[u8]) -> u64 {
+        let digest = FixedState::default().hash_one(transaction);
+        let id = self.derive_id(context, digest);
         self.log
             .lock()
             .expected
@@ -127,16 +133,17 @@ impl ObservedLedger {
                 readable_slots: list_readable_slots(self.get_ledger(), context, transaction),
                 digests: Vec::new(),
             });
-        id
+        digest
     }
 
     fn observe_inputs(
         &self,
         context: &BlockContext,
-        id: u64,
+        transaction_digest: u64,
         is_verified: bool,
         state: &mut SlotState<'_>,
     ) {
+        let id = self.derive_id(context, transaction_digest);
         let log = &mut *self.log.lock();
         let expected = log.expected.entry(id).or_default();
         let digest = digest_inputs(&expected.readable_slots, is_verified, state);
@@ -225,8 +232,8 @@ impl Runtime for ObservedLedger {
         state: &mut TransactionState<'_>,
     ) -> u8 {
         let is_verified = is_verified && self.is_accepted(transaction);
-        let id = self.register_transaction(context, transaction);
-        self.observe_inputs(context, id, is_verified, state.as_slots());
+        let digest = self.register_transaction(context, transaction);
+        self.observe_inputs(context, digest, is_verified, state.as_slots());
         self.get_ledger()
             .execute_transaction(context, transaction, is_verified, state)
     }
@@ -252,6 +259,12 @@ impl CompactRuntime for ObservedLedger {
             .append_record(context, transaction, is_verified, record);
     }
 
+    fn append_expected_record(&self, height: u64, transaction: &[u8], record: &mut Vec<u8>) {
+        record.push(true.into());
+        append_varint(record, FixedState::default().hash_one(transaction));
+        (self.get_ledger()).append_expected_record(height, transaction, record);
+    }
+
     fn execute_record(
         &self,
         context: &BlockContext,
@@ -259,9 +272,9 @@ impl CompactRuntime for ObservedLedger {
         state: &mut SlotState<'_>,
     ) -> u8 {
         if let Some(&verdict) = record.split_off_first()
-            && let Some(id) = take_varint(&mut record)
+            && let Some(digest) = take_varint(&mut record)
         {
-            self.observe_inputs(context, id, verdict != 0, state);
+            self.observe_inputs(context, digest, verdict != 0, state);
             self.log.lock().record_count += 1;
         }
         self.get_ledger().execute_record(context, record, state)

@@ -147,6 +147,11 @@ pub trait CompactRuntime {
         record: &mut Vec<u8>,
     );
 
+    /// Appends to `record` what [`Self::append_record`] will probably append for `transaction`, which
+    /// is neither verified nor ordered yet, in a block at about `height`. The serial executor gets
+    /// that ahead of the block, and afterwards only the records that differ. It affects no result.
+    fn append_expected_record(&self, _height: u64, _transaction: &[u8], _record: &mut Vec<u8>) {}
+
     /// Has the effects and the status of [`Runtime::execute_transaction`] on the transaction of
     /// `record`, with the same slots. It must not panic, whatever the bytes of `record`.
     fn execute_record(

@@ -4,245 +4,314 @@
 use std::iter::zip;
 
 use bytes::Bytes;
-use kiroa_planner::{AccessMarks, CellIdentity, ChainProgram};
+use kiroa_planner::{AccessMarks, ChainProgram};
 use kiroa_types::{Access, AccessMode, AccessSets, Cells, Key, SlotState, take_varint};
 
 use super::{
-    ExecutionError, SliceContext,
+    ExecutionError, RequestTemplate, SliceContext,
+    bitmap::{collect_bits, has_bit},
     datum::Datum,
     prefetched::PrefetchedValues,
     records::Records,
-    serial_message::{CellGroup, ItemWriter, RequestHeader, RequestSlot},
+    serial_message::{CellGroup, ItemWriter, RequestHeader, find_frequent_cells},
+    short_request::{CellBitmaps, ShortItemWriter, append_short_header},
     slice::{DeclaredTransactions, ReadLayout},
 };
 
-/// What the plan and the dependent transactions do with one key.
-#[derive(Clone, Copy, Default)]
-struct KeyUse {
-    /// The number of accesses by dependent transactions. A constant key has those of all of them.
-    access_count: u32,
-    /// The key's cell in the request, if it has one.
-    cell: u32,
-    /// Whether a dependent transaction observes the key.
-    is_observed: bool,
-    /// Whether any transaction of the slice writes or credits the key.
-    is_modified: bool,
-    /// Whether only the serial executor knows the key's value, after the transactions so far.
-    is_serial: bool,
-}
+// The flags of a key, which fit one byte so that those of a slice stay in the first-level cache.
+/// The plan marks the key as shared.
+const IS_SHARED: u8 = 1;
+/// The key is shared, or a dependent transaction declares it.
+const HAS_CELL: u8 = 2;
+/// A dependent transaction observes the key.
+const IS_OBSERVED: u8 = 4;
+/// A transaction of the slice writes or credits the key.
+const IS_MODIFIED: u8 = 8;
+/// Only the serial executor knows the key's value, after the transactions so far.
+const IS_SERIAL: u8 = IS_MODIFIED << 1;
+/// The key is observed, and an independent transaction may have changed it since its last move.
+const IS_PENDING: u8 = IS_OBSERVED << 3;
 
-/// Returns whether each transaction is dependent, and the use of each key.
+/// Returns whether each transaction is dependent, as 0 or 1, and the flags of each key.
 fn find_dependent_transactions(
     sets: &AccessSets,
     layout: &ReadLayout,
     key_marks: &[AccessMarks],
-) -> (Vec<bool>, Vec<KeyUse>) {
-    let create_use = |marks: &AccessMarks| KeyUse {
-        is_serial: marks.is_stale(),
-        ..KeyUse::default()
+) -> (Vec<u8>, Vec<u8>) {
+    let create_flags = |marks: &AccessMarks| {
+        (u8::from(marks.is_stale()) * IS_SERIAL)
+            | (u8::from(marks.is_shared()) * (IS_SHARED | HAS_CELL))
     };
-    let mut key_uses = Vec::from_iter(key_marks.iter().map(create_use));
+    let mut key_flags = Vec::from_iter(key_marks.iter().map(create_flags));
+    // By mode: read, write and credit.
+    const CONFLICTS: [u8; 3] = [IS_SERIAL, IS_SERIAL, 0];
+    const EFFECTS: [u8; 3] = [
+        HAS_CELL | IS_OBSERVED,
+        HAS_CELL | IS_OBSERVED | IS_MODIFIED,
+        HAS_CELL | IS_MODIFIED,
+    ];
     let visit_transaction = |index| {
-        let range = sets.get_range(index);
-        let accesses = zip(
-            &layout.access_modes[range.clone()],
-            &layout.key_indexes[range],
-        );
-        let is_dependent = accesses.clone().fold(false, |found, (&mode, &key)| {
-            found | (key_uses[key as usize].is_serial & (mode != AccessMode::Credit))
+        let (modes, keys) = layout.get_slots(sets, index);
+        let conflicts = zip(modes, keys).fold(0, |found, (&mode, &key)| {
+            found | key_flags[key as usize] & CONFLICTS[mode as usize]
         });
-        for (&mode, &key) in accesses {
-            let key_use = &mut key_uses[key as usize];
-            key_use.access_count += u32::from(is_dependent);
-            key_use.is_observed |= is_dependent & (mode != AccessMode::Credit);
-            key_use.is_modified |= mode != AccessMode::Read;
+        let is_dependent = u8::from(conflicts != 0);
+        let mask = is_dependent.wrapping_neg() | IS_MODIFIED;
+        for (&mode, &key) in zip(modes, keys) {
+            let flags = &mut key_flags[key as usize];
+            let updated = *flags | EFFECTS[mode as usize] & mask;
             // A dependent transaction also takes over the earlier changes of a key that it reads.
-            key_use.is_serial |= is_dependent & key_use.is_modified;
+            *flags = updated | (updated & IS_MODIFIED) << 1 & mask;
         }
         is_dependent
     };
     let is_dependent = (0..sets.ends.len()).map(visit_transaction).collect();
-    (is_dependent, key_uses)
+    (is_dependent, key_flags)
+}
+
+/// Encodes the items of a request in one of its two forms.
+enum RequestWriter<'a> {
+    /// With whether each cell is frequent.
+    Full(Box<ItemWriter>, Vec<bool>),
+    Short(ShortItemWriter, &'a RequestTemplate),
+}
+
+impl RequestWriter<'_> {
+    /// Passes the change of `key` to the serial executor, whose replies then account for it.
+    #[inline]
+    fn move_change(&mut self, cells: &mut Cells, key: usize, cell: u32) {
+        let change = Datum::from_change(cells, key);
+        match self {
+            Self::Full(items, _) => items.append_change(cell, change),
+            Self::Short(items, _) => items.append_change(cell, change),
+        }
+        cells.discard_change(key);
+    }
 }
 
 /// A [`ChainProgram`] that is bound to the slice's keys. A key's index is also that of its cell.
 pub(super) struct ChainSlice {
-    is_dependent: Vec<bool>,
+    /// 0 or 1 for each transaction.
+    is_dependent: Vec<u8>,
+    dependent_count: usize,
     is_reply_required: bool,
     key_marks: Vec<AccessMarks>,
-    key_uses: Vec<KeyUse>,
-    /// The keys of each [`CellGroup`] of the request.
-    groups: [Vec<u32>; CellGroup::COUNT],
-    /// One for each shared key.
-    identities: Vec<CellIdentity>,
+    key_flags: Vec<u8>,
+    /// The key of each cell of the request.
+    request_keys: Vec<u32>,
+    /// The number of those that are shared. They are first.
+    shared_count: usize,
     cells: Cells,
     statuses: Vec<u8>,
 }
 
 impl ChainSlice {
     pub(super) fn new(
-        context: &SliceContext,
         declared: &DeclaredTransactions,
         layout: &ReadLayout,
         program: ChainProgram,
     ) -> Result<Self, ExecutionError> {
-        let (sets, keys) = (&declared.sets, &layout.keys);
         let ChainProgram {
             key_marks,
             is_reply_required,
         } = program;
-        let (is_dependent, key_uses) = find_dependent_transactions(sets, layout, &key_marks);
+        let (is_dependent, key_flags) =
+            find_dependent_transactions(&declared.sets, layout, &key_marks);
         // Only the serial executor has the base value of a stale key (P2).
-        let is_inconsistent = |(marks, key_use): (&AccessMarks, &KeyUse)| {
-            key_use.is_observed & marks.is_stale() & !marks.is_shared()
-        };
-        if key_marks.iter().zip(&key_uses).any(is_inconsistent) {
+        let is_inconsistent = zip(&key_marks, &key_flags).fold(false, |found, (marks, flags)| {
+            found | (flags & IS_OBSERVED != 0) & marks.is_stale() & !marks.is_shared()
+        });
+        if is_inconsistent {
             return Err(ExecutionError::StaleValue);
         }
-        let mut groups: [Vec<u32>; CellGroup::COUNT] = Default::default();
-        for (key, (marks, key_use)) in (0..).zip(key_marks.iter().zip(&key_uses)) {
-            if marks.is_shared() | (key_use.access_count > 0) {
-                let group = CellGroup::classify_cell(marks.is_shared(), key_use.is_observed);
-                groups[group as usize].push(key);
-            }
-        }
-        let shared_keys = groups[..CellGroup::SHARED_COUNT].iter().flatten();
-        let identities =
-            (context.fingerprinter).compute_identities(shared_keys.map(|&key| keys[key as usize]));
         Ok(Self {
+            dependent_count: is_dependent.iter().copied().map(usize::from).sum(),
             is_dependent,
             is_reply_required,
             key_marks,
-            key_uses,
-            groups,
-            identities,
+            key_flags,
+            request_keys: Vec::new(),
+            shared_count: 0,
             cells: Cells::default(),
             statuses: Vec::new(),
         })
     }
 
-    /// Numbers the cells of the request and returns their count. The *constant* keys, which are
-    /// private, absent and only read, get a single cell. Most frozen flags are such keys.
-    fn assign_cells(&mut self, values: &PrefetchedValues<'_>) -> usize {
-        let key_uses = &mut self.key_uses;
-        let private_keys = &mut self.groups[CellGroup::PrivateObserved as usize];
-        let is_constant =
-            |key: &mut u32| !key_uses[*key as usize].is_modified && values.is_absent(*key as usize);
-        let constant_keys: Vec<_> = private_keys.extract_if(.., is_constant).collect();
-        private_keys.extend(constant_keys.first());
-        let mut cell_count = 0;
-        for &key in self.groups.iter().flatten() {
-            key_uses[key as usize].cell = cell_count;
-            cell_count += 1;
+    /// Returns the keys that get a cell in the request. Of the *constant* keys, which are private,
+    /// absent and only read, that is only the first, which is also returned. Most frozen flags are
+    /// such keys.
+    fn select_cells(&self, values: &PrefetchedValues<'_>) -> (CellBitmaps, Option<u32>) {
+        let [has_cell, is_shared, is_observed, is_modified] =
+            [HAS_CELL, IS_SHARED, IS_OBSERVED, IS_MODIFIED]
+                .map(|mask| collect_bits(&self.key_flags, mask));
+        let mut bitmaps = CellBitmaps {
+            has_cell,
+            is_shared,
+            is_observed,
+        };
+        let mut first_constant = None;
+        for (index, word) in bitmaps.has_cell.iter_mut().enumerate() {
+            let mut candidates = *word & !bitmaps.is_shared[index] & !is_modified[index];
+            while candidates != 0 {
+                let bit = candidates.trailing_zeros();
+                let key = index as u32 * 64 + bit;
+                if values.is_absent(key as usize) && *first_constant.get_or_insert(key) != key {
+                    *word &= !(1 << bit);
+                }
+                candidates &= candidates - 1;
+            }
         }
-        if let Some(&first) = constant_keys.first() {
-            let uses = constant_keys.iter().map(|&key| key_uses[key as usize]);
-            let merged = KeyUse {
-                access_count: uses.map(|key_use| key_use.access_count).sum(),
-                ..key_uses[first as usize]
-            };
-            (constant_keys.iter()).for_each(|&key| key_uses[key as usize] = merged);
-        }
-        cell_count as usize
+        (bitmaps, first_constant)
     }
 
-    /// Executes the independent transactions and returns the request.
+    /// Executes the independent transactions and returns the request, which is short if there is a
+    /// `template`.
     pub(super) fn execute_independent(
         &mut self,
         context: &SliceContext,
         (declared, layout): (&DeclaredTransactions, &ReadLayout),
         values: &PrefetchedValues<'_>,
-        records: &Records,
+        (records, template): (&Records, Option<&RequestTemplate>),
     ) -> Result<Bytes, ExecutionError> {
         let runtime = context.runtime.get_compact_form();
-        let runtime = runtime.ok_or(ExecutionError::NoCompactForm)?;
+        let (runtime, sets) = (
+            runtime.ok_or(ExecutionError::NoCompactForm)?,
+            &declared.sets,
+        );
         self.cells = values.load_unchanged(&self.key_marks);
-        let mut writer = ItemWriter::new(self.assign_cells(values));
-        let dependent_count = self.count_dependent();
-        let (mut slots, mut accesses) = (Vec::new(), Vec::new());
+        let (bitmaps, first_constant) = self.select_cells(values);
+        let cell_counts;
+        (self.request_keys, cell_counts) = bitmaps.list_keys();
+        self.shared_count = cell_counts[..CellGroup::SHARED_COUNT].iter().sum();
+        let constant_cell = first_constant.map_or(0, |constant| {
+            let private_keys = &self.request_keys[self.shared_count..];
+            let observed_keys = &private_keys[..cell_counts[CellGroup::PrivateObserved as usize]];
+            self.shared_count + observed_keys.partition_point(|&key| key < constant)
+        });
+        let mut key_cells = vec![constant_cell as u32; layout.keys.len()];
+        zip(&self.request_keys, 0..).for_each(|(&key, cell)| key_cells[key as usize] = cell);
+        let mut writer = match template {
+            Some(template) => RequestWriter::Short(ShortItemWriter::default(), template),
+            None => {
+                let indexes = (0..sets.ends.len()).filter(|&index| self.is_dependent[index] != 0);
+                let keys = indexes.flat_map(|index| layout.get_slots(sets, index).1);
+                let cells = keys.map(|&key| key_cells[key as usize]);
+                let cell_count = self.request_keys.len();
+                RequestWriter::Full(
+                    Box::new(ItemWriter::new(cell_count)),
+                    find_frequent_cells(cell_count, self.dependent_count, cells),
+                )
+            }
+        };
+        let (key_flags, cells, mut accesses) = (&mut self.key_flags[..], &mut self.cells, vec![]);
         self.statuses = vec![0; self.is_dependent.len()];
         for (index, record) in records.iter().enumerate() {
-            let range = declared.sets.get_range(index);
-            let (modes, keys) = (
-                &layout.access_modes[range.clone()],
-                &layout.key_indexes[range],
-            );
-            if !self.is_dependent[index] {
+            let (modes, keys) = layout.get_slots(sets, index);
+            if self.is_dependent[index] == 0 {
                 let (key, mode) = (Key::ZERO, AccessMode::Read);
                 accesses.resize(modes.len(), Access { key, mode });
-                zip(&mut accesses, modes).for_each(|(access, &mode)| access.mode = mode);
-                let state = SlotState::new(&accesses, keys, &mut self.cells);
+                for (access, (&mode, &key)) in zip(&mut accesses, zip(modes, keys)) {
+                    access.mode = mode;
+                    let flags = &mut key_flags[key as usize];
+                    *flags |= ((*flags & IS_OBSERVED) << 3) * u8::from(mode != AccessMode::Read);
+                }
+                let state = SlotState::new(&accesses, keys, cells);
                 self.statuses[index] = state.execute_record(runtime, &context.block, record);
                 continue;
             }
-            slots.clear();
             for (&mode, &key) in zip(modes, keys) {
-                let key_use = self.key_uses[key as usize];
+                let key = key as usize;
                 // Credits commute, so earlier credits wait until a transaction observes the key.
-                if (self.cells.get_change(key as usize)).is_some_and(|change| {
-                    key_use.is_observed && (change.value.is_some() || mode != AccessMode::Credit)
-                }) {
-                    move_change(&mut self.cells, key, key_use, &mut writer);
+                if key_flags[key] & IS_PENDING != 0
+                    && (mode != AccessMode::Credit || cells.is_written(key))
+                {
+                    key_flags[key] &= !IS_PENDING;
+                    if cells.get_change(key).is_some() {
+                        writer.move_change(cells, key, key_cells[key]);
+                    }
                 }
-                slots.push(RequestSlot {
-                    cell: key_use.cell,
-                    mode,
-                    is_frequent: key_use.access_count as usize > dependent_count / 2 + 1,
-                });
             }
-            writer.append_transaction(&slots, record);
+            match &mut writer {
+                RequestWriter::Full(items, frequent_cells) => {
+                    let slots = zip(modes, keys);
+                    let slots = slots.map(|(&mode, &key)| (mode, key_cells[key as usize]));
+                    items.append_slots(slots, frequent_cells, record);
+                }
+                RequestWriter::Short(items, template) => {
+                    let is_replaced = template.records.get_record(index) != record;
+                    items.append_transaction(is_replaced.then_some(record));
+                }
+            }
         }
-        Ok(self.finish_request(values, writer))
+        let mut bytes = Vec::with_capacity(6 * self.request_keys.len());
+        let shared_keys = self.request_keys[..self.shared_count].iter();
+        let identities = context.fingerprinter.compute_identities(
+            shared_keys
+                .filter(|&&key| template.is_none_or(|it| !has_bit(&it.identified_keys, key)))
+                .map(|&key| layout.keys[key as usize]),
+        );
+        match template {
+            Some(template) => append_short_header(
+                &mut bytes,
+                (template, self.is_reply_required),
+                (&bitmaps, &collect_bits(&self.is_dependent, 1)),
+                &identities,
+            ),
+            None => RequestHeader {
+                is_reply_required: self.is_reply_required,
+                cell_counts,
+                identities: &identities,
+            }
+            .append_to(&mut bytes),
+        }
+        Ok(self.finish_request(values, bytes, writer))
     }
 
-    /// Moves the remaining changes of shared keys into the request, and returns it.
-    fn finish_request(&mut self, values: &PrefetchedValues<'_>, mut items: ItemWriter) -> Bytes {
-        let header = RequestHeader {
-            is_reply_required: self.is_reply_required,
-            cell_counts: self.groups.each_ref().map(Vec::len),
-            identities: &self.identities,
-        };
-        let mut bytes = Vec::with_capacity(
-            size_of_val(header.identities) + 6 * header.count_cells() + items.as_bytes().len(),
-        );
-        header.append_to(&mut bytes);
-        for (group, keys) in self.groups.iter().enumerate() {
-            let is_shared = group < CellGroup::SHARED_COUNT;
-            for &key in keys {
-                let (index, key_use) = (key as usize, self.key_uses[key as usize]);
-                if key_use.is_observed {
-                    values.get_value(index).append_to(&mut bytes);
-                    if is_shared && self.cells.get_change(index).is_some() {
-                        move_change(&mut self.cells, key, key_use, &mut items);
-                    }
-                } else if is_shared {
-                    Datum::append_change(&mut bytes, &self.cells, index);
-                    self.cells.discard_change(index);
+    /// Appends the datums to the header in `bytes`, moves the remaining changes of shared keys into
+    /// the request, and returns it.
+    fn finish_request(
+        &mut self,
+        values: &PrefetchedValues<'_>,
+        mut bytes: Vec<u8>,
+        mut writer: RequestWriter<'_>,
+    ) -> Bytes {
+        for (cell, &key) in self.request_keys.iter().enumerate() {
+            let (key, flags) = (key as usize, self.key_flags[key as usize]);
+            if flags & IS_OBSERVED != 0 {
+                values.get_value(key).append_to(&mut bytes);
+                if flags & (IS_SHARED | IS_PENDING) == IS_SHARED | IS_PENDING
+                    && self.cells.get_change(key).is_some()
+                {
+                    writer.move_change(&mut self.cells, key, cell as u32);
                 }
+            } else if flags & IS_SHARED != 0 {
+                Datum::append_change(&mut bytes, &self.cells, key);
+                self.cells.discard_change(key);
             }
         }
-        bytes.extend_from_slice(items.as_bytes());
-        (self.key_uses, self.identities) = Default::default();
+        bytes.extend_from_slice(match &writer {
+            RequestWriter::Full(items, _) => items.as_bytes(),
+            RequestWriter::Short(items, _) => items.as_bytes(),
+        });
+        (self.key_flags, self.key_marks) = Default::default();
         bytes.into()
     }
 
     /// Returns the number of transactions that the serial executor executes.
     pub(super) fn count_dependent(&self) -> usize {
-        self.is_dependent.iter().copied().map(usize::from).sum()
+        self.dependent_count
     }
 
-    /// Returns whether the serial executor answers the request.
+    /// After the request, returns whether the serial executor answers it.
     pub(super) fn needs_reply(&self) -> bool {
-        self.is_reply_required
-            || self.groups.iter().any(|keys| !keys.is_empty())
-            || self.is_dependent.contains(&true)
+        self.is_reply_required || !self.request_keys.is_empty() || self.dependent_count > 0
     }
 
     /// After the request, removes and returns the changes of the keys that it does not name, unless
     /// they are fewer than `min_count`. No reply can alter those.
     pub(super) fn take_settled_changes(&mut self, min_count: usize) -> Option<Cells> {
         let mut settled = self.cells.clone();
-        for &key in self.groups.iter().flatten() {
+        for &key in &self.request_keys {
             settled.discard_change(key as usize);
         }
         let keys = (0..settled.count_cells()).filter(|&key| settled.get_change(key).is_some());
@@ -253,14 +322,15 @@ impl ChainSlice {
 
     /// Takes over the statuses and changes in `reply`, or returns `None` if it is malformed.
     pub(super) fn apply_reply(&mut self, mut reply: &[u8]) -> Option<()> {
-        take_varint(&mut reply).filter(|&count| count == self.count_dependent() as u64)?;
-        for (status, &is_dependent) in self.statuses.iter_mut().zip(&self.is_dependent) {
-            if is_dependent {
-                *status = *reply.split_off_first()?;
-            }
+        take_varint(&mut reply).filter(|&count| count == self.dependent_count as u64)?;
+        let (statuses, mut position) = (reply.split_off(..self.dependent_count)?, 0);
+        for (status, &is_dependent) in zip(&mut self.statuses, &self.is_dependent) {
+            // The status of a dependent transaction is 0 until now.
+            *status |= statuses.get(position).unwrap_or(&0) * is_dependent;
+            position += usize::from(is_dependent);
         }
-        let (shared, private) = self.groups.split_at(CellGroup::SHARED_COUNT);
-        for &key in private.iter().chain(shared).flatten() {
+        let (shared, private) = self.request_keys.split_at(self.shared_count);
+        for &key in private.iter().chain(shared) {
             Datum::take(&mut reply)?.merge_into(&mut self.cells, key as usize);
         }
         reply.is_empty().then_some(())
@@ -270,11 +340,4 @@ impl ChainSlice {
     pub(super) fn into_results(self) -> (Cells, Vec<u8>) {
         (self.cells, self.statuses)
     }
-}
-
-/// Passes the change of `key` to the serial executor, whose replies then account for it.
-#[inline]
-fn move_change(cells: &mut Cells, key: u32, key_use: KeyUse, writer: &mut ItemWriter) {
-    writer.append_change(key_use.cell, Datum::from_change(cells, key as usize));
-    cells.discard_change(key as usize);
 }

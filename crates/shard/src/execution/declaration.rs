@@ -99,6 +99,11 @@ impl UnorderedDeclaration {
         )
     }
 
+    /// Returns the access sets, their layout, and the key indexes of the placeholders.
+    pub(super) fn get_parts(&self) -> (&AccessSets, &ReadLayout, &[u32]) {
+        (&self.sets, &self.layout, &self.placeholder_keys)
+    }
+
     /// Returns the approximate memory.
     pub(crate) fn count_bytes(&self) -> usize {
         // Each access has an index, and each key is in the layout and in a read.

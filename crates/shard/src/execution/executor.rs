@@ -11,7 +11,8 @@ use kiroa_protocol::{Contribution, OutputPart, SliceProgress};
 use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
-    ChangedKeys, SERIAL_SLICE, SliceContext, UnorderedDeclaration,
+    ChangedKeys, FULL_REQUEST_ROUND, RequestTemplate, SERIAL_SLICE, SHORT_REQUEST_ROUND,
+    SliceContext, UnorderedDeclaration,
     chain_slice::ChainSlice,
     component_slice::{ComponentSlice, ComponentStep, Payloads},
     declaration::Declaration,
@@ -150,6 +151,8 @@ pub struct SliceExecutor {
     verdicts: Option<Vec<bool>>,
     /// In a chain, from the verdicts until the request.
     records: Option<Records>,
+    /// Present if the request is short.
+    template: Option<Arc<RequestTemplate>>,
     payloads: Payloads,
     serial_reply: Option<Bytes>,
     phase: Phase,
@@ -171,6 +174,7 @@ impl SliceExecutor {
             values: None,
             verdicts: None,
             records: None,
+            template: None,
             payloads: Payloads::new(),
             serial_reply: None,
             phase: Phase::Created(None),
@@ -185,6 +189,16 @@ impl SliceExecutor {
             phase: Phase::Created(declaration),
             ..self
         }
+    }
+
+    /// Lets a new executor send a short request, given the `template` of its declaration. That
+    /// changes neither the reply nor the output.
+    #[must_use]
+    pub fn with_template(self, template: Option<Arc<RequestTemplate>>) -> Self {
+        assert!(matches!(self.phase, Phase::Created(_)));
+        // Identities of another seed would name other cells than those of the other slices (P2).
+        let template = template.filter(|it| it.fingerprinter == self.context.fingerprinter);
+        Self { template, ..self }
     }
 
     /// Stores `input`, unless it repeats an earlier one.
@@ -263,7 +277,8 @@ impl SliceExecutor {
         {
             if self.can_derive_records() {
                 let verdicts = check_verdicts(&self.verdicts, &self.transactions)?;
-                self.records = Some(Records::new(&self.context, &self.transactions, verdicts)?);
+                let (runtime, block) = (&*self.context.runtime, &self.context.block);
+                self.records = Some(Records::new(runtime, block, &self.transactions, verdicts)?);
                 continue;
             }
             self.phase = match std::mem::replace(&mut self.phase, Phase::Finished) {
@@ -327,6 +342,8 @@ impl SliceExecutor {
         let context = &self.context;
         let bound = (unordered.map(Arc::unwrap_or_clone))
             .and_then(|it| it.bind_to_block(context, self.transactions.clone()));
+        // A template has the key indexes of the declaration.
+        self.template.take_if(|_| bound.is_none());
         let Some((declared, layout, reads)) = bound.or_else(|| self.declare_accesses()) else {
             progress.summary = Some(encode_oversized_summary());
             return Phase::Finished;
@@ -361,7 +378,7 @@ impl SliceExecutor {
         }
         if let Some(classes) = classes {
             let program = ChainProgram::parse(&program, &classes)?;
-            return ChainSlice::new(context, declared, layout, program).map(Phase::ChainLinked);
+            return ChainSlice::new(declared, layout, program).map(Phase::ChainLinked);
         }
         if context.read_height.checked_add(1) != Some(context.block.height) {
             return Err(ExecutionError::StaleValue);
@@ -412,11 +429,15 @@ impl SliceExecutor {
         let lists = self.values.take().expect(STEP_INVARIANT);
         let values = PrefetchedValues::new(&layout, &lists).ok_or(ExecutionError::WrongCount)?;
         let records = self.records.take().expect(STEP_INVARIANT);
+        let sources = (&records, self.template.as_deref());
         let payload =
-            chain.execute_independent(&self.context, (&declared, &layout), &values, &records)?;
+            chain.execute_independent(&self.context, (&declared, &layout), &values, sources)?;
         progress.messages.push(DependencyMessage {
             destination: SERIAL_SLICE,
-            round: 0,
+            round: match self.template {
+                Some(_) => SHORT_REQUEST_ROUND,
+                None => FULL_REQUEST_ROUND,
+            },
             payload,
         });
         progress.executed_count += self.transactions.len() - chain.count_dependent();

@@ -1,5 +1,6 @@
 //! Execution of one slice's program, independent of the network and the state machine.
 
+mod bitmap;
 mod chain_slice;
 mod change_window;
 mod changed_keys;
@@ -17,12 +18,19 @@ mod records;
 mod serial_executor;
 mod serial_message;
 mod serial_replies;
+mod short_request;
 mod slice;
 mod task;
+mod template;
 
 pub(crate) use changed_keys::ChangedKeys;
 pub use declaration::UnorderedDeclaration;
 pub use executor::{DependencyMessage, ExecutionError, ExecutorInput, Progress, SliceExecutor};
 pub use kiroa_protocol::SERIAL_SLICE;
 pub use serial_executor::SerialExecutor;
+pub(crate) use short_request::{
+    FULL_REQUEST_ROUND, MISSING_TEMPLATE_ROUND, SHORT_REQUEST_ROUND, TEMPLATE_REQUEST_ROUND,
+    attach_template, detach_template, find_template_digest,
+};
 pub use slice::SliceContext;
+pub use template::{ParsedTemplate, RequestTemplate};

@@ -4,8 +4,9 @@
 //! then read about 7 bytes of a transfer instead of 400 of the transaction and its access set.
 
 use bytes::Bytes;
+use kiroa_types::{BlockContext, Runtime};
 
-use super::{ExecutionError, SliceContext};
+use super::ExecutionError;
 
 /// One record for each transaction of a slice, in block order.
 pub(super) struct Records {
@@ -16,22 +17,41 @@ pub(super) struct Records {
 impl Records {
     /// Derives the records of `transactions`, which must be as many as `verdicts`.
     pub(super) fn new(
-        context: &SliceContext,
+        runtime: &dyn Runtime,
+        context: &BlockContext,
         transactions: &[Bytes],
         verdicts: &[bool],
     ) -> Result<Self, ExecutionError> {
-        let runtime = context.runtime.get_compact_form();
+        let runtime = runtime.get_compact_form();
         let runtime = runtime.ok_or(ExecutionError::NoCompactForm)?;
-        let (mut bytes, mut record) = (Vec::with_capacity(8 * verdicts.len()), Vec::new());
-        let append_record = |(transaction, &is_verified): (&Bytes, &bool)| {
+        Ok(Self::collect_records(
+            transactions.len(),
+            |index, record| {
+                runtime.append_record(context, &transactions[index], verdicts[index], record)
+            },
+        ))
+    }
+
+    /// Collects `count` records, each of which `append_record` appends to an empty buffer.
+    pub(super) fn collect_records(
+        count: usize,
+        mut append_record: impl FnMut(usize, &mut Vec<u8>),
+    ) -> Self {
+        let (mut bytes, mut record) = (Vec::with_capacity(8 * count), Vec::new());
+        let ends = (0..count).map(|index| {
             record.clear();
-            runtime.append_record(&context.block, transaction, is_verified, &mut record);
+            append_record(index, &mut record);
             bytes.extend_from_slice(&record);
             bytes.len()
-        };
-        let ends = transactions.iter().zip(verdicts).map(append_record);
+        });
         let ends = ends.collect();
-        Ok(Self { bytes, ends })
+        Self { bytes, ends }
+    }
+
+    #[inline]
+    pub(super) fn get_record(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |index| self.ends[index]);
+        &self.bytes[start..self.ends[index]]
     }
 
     pub(super) fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {

@@ -1,6 +1,6 @@
 //! Execution of the dependent transactions of a chain, in block order on one thread.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_types::{
@@ -9,12 +9,13 @@ use kiroa_types::{
 };
 
 use super::{
-    ExecutionError,
+    ExecutionError, ParsedTemplate,
     change_window::ChangeWindow,
     datum::Datum,
     prefetched::Prefetched,
     serial_message::{CellGroup, Item, RequestHeader, visit_items},
     serial_replies::PendingReplies,
+    short_request::{ShortHeader, TemplateSelection},
 };
 
 /// Bound on the shared cells for which a block reserves memory before their requests arrive.
@@ -56,6 +57,8 @@ struct BoundRequest {
     cell_indexes: Vec<u32>,
     /// What follows the datums of [`CellGroup::SharedObserved`].
     rest: Bytes,
+    /// Present if the request is short.
+    selection: Option<TemplateSelection>,
 }
 
 impl SerialExecutor {
@@ -130,12 +133,14 @@ impl SerialExecutor {
     }
 
     /// Adds the `request` of `slice` to the current block, and executes those that no longer wait for
-    /// an earlier one. The block's last call returns all replies, each with its slice.
+    /// an earlier one. The block's last call returns all replies, each with its slice. A short
+    /// request needs the `template` that it names, and has the reply of the full one.
     pub fn add_request(
         &mut self,
         runtime: &dyn Runtime,
         slice: u16,
         request: &Bytes,
+        template: Option<&Arc<ParsedTemplate>>,
     ) -> Result<Vec<(u16, Bytes)>, ExecutionError> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
         let runtime = runtime
@@ -148,7 +153,8 @@ impl SerialExecutor {
         };
         let error = ExecutionError::MalformedRequest(slice);
         let mut block = self.block.take_if(is_awaited).ok_or(error)?;
-        let request = self.bind_request(&mut block, request).ok_or(error)?;
+        let request = self.bind_request(&mut block, request, template);
+        let request = request.ok_or(error)?;
         block.waiting_requests.insert(slice, request);
         while let Some(request) = block.waiting_requests.remove(&block.next_slice) {
             self.execute_request(runtime, &mut block, request)
@@ -164,9 +170,20 @@ impl SerialExecutor {
     }
 
     /// Returns `None` if `request` is malformed, or exceeds the limits of `block` or of the window.
-    fn bind_request(&mut self, block: &mut BlockProgress, request: &Bytes) -> Option<BoundRequest> {
-        let mut rest = &request[..];
-        let header = RequestHeader::take(&mut rest)?;
+    fn bind_request(
+        &mut self,
+        block: &mut BlockProgress,
+        request: &Bytes,
+        template: Option<&Arc<ParsedTemplate>>,
+    ) -> Option<BoundRequest> {
+        let (mut rest, mut short_header) = (&request[..], None);
+        let header = match template {
+            None => RequestHeader::take(&mut rest)?,
+            Some(template) => {
+                (short_header.insert(ShortHeader::take(&mut rest, template)?)).get_request_header()
+            }
+        };
+        let cell_count = header.cell_counts.iter().sum();
         let shared_count = header.identities.len();
         // Growing the window for each request would rebuild its index several times. A slice adds
         // cells only if a later one needs them, so on average at most half of its cells are new.
@@ -175,14 +192,14 @@ impl SerialExecutor {
             _ => 0,
         };
         // A cell takes 32 bytes for as little as 1 of a request. Each is a declared access.
-        block.cell_count = Some(block.cell_count + header.count_cells())
-            .filter(|&count| count <= MAX_BLOCK_ACCESSES)?;
+        block.cell_count =
+            Some(block.cell_count + cell_count).filter(|&count| count <= MAX_BLOCK_ACCESSES)?;
         let (window, cells) = (&mut self.window, &mut self.cells);
         window.reserve_entries(shared_count.max(anticipated_count))?;
         cells.extend_to_count(cells.count_cells() + shared_count);
         let observed_count = header.cell_counts[CellGroup::SharedObserved as usize];
         let (observed, unobserved) = header.identities.split_at(observed_count);
-        let mut cell_indexes = Vec::with_capacity(header.count_cells());
+        let mut cell_indexes = Vec::with_capacity(cell_count);
         rest = window.bind_observed_cells(observed, rest, cells, &mut cell_indexes)?;
         window.bind_unobserved_cells(unobserved, &mut cell_indexes);
         cells.truncate_cells(window.count_block_entries());
@@ -191,6 +208,7 @@ impl SerialExecutor {
             cell_counts: header.cell_counts,
             cell_indexes,
             rest: request.slice_ref(rest),
+            selection: short_header.map(|it| it.selection),
         })
     }
 
@@ -227,11 +245,11 @@ impl SerialExecutor {
         let items = self.load_cells(&mut request)?;
         let (cells, context) = (&mut self.cells, &block.context);
         let mut statuses = Vec::with_capacity(request.cell_indexes.len());
-        visit_items(
-            &items,
-            &request.cell_indexes,
+        let absent_cell = cells.count_cells();
+        cells.extend_to_count(absent_cell + 1);
+        let visit_item = core::convert::identity(
             #[inline(always)]
-            |item| match item {
+            |item: Item<'_>| match item {
                 // Nothing precedes an independent write, so no pending credit is older than it.
                 Item::Change { cell, change } => change.merge_into(cells, cell),
                 Item::Transaction {
@@ -243,7 +261,12 @@ impl SerialExecutor {
                     statuses.push(state.execute_record(runtime, context, record));
                 }
             },
-        )?;
+        );
+        let request_cells = &request.cell_indexes[..];
+        match &request.selection {
+            None => visit_items(&items, request_cells, visit_item),
+            Some(it) => it.visit_items(&items, (request_cells, absent_cell as u32), visit_item),
+        }?;
         self.executed_count += statuses.len() as u64;
         if request.is_reply_required || !statuses.is_empty() || !request.cell_indexes.is_empty() {
             let (slice, indexes) = (block.next_slice, request.cell_indexes);

@@ -20,14 +20,16 @@
 
 use kiroa_planner::CellIdentity;
 use kiroa_types::{
-    Access, AccessMode, Key, append_varint, limits::MAX_BLOCK_ACCESSES, prefetch_ahead, take_varint,
+    Access, AccessMode, Key, append_varint,
+    limits::{MAX_BLOCK_ACCESSES, MAX_BLOCK_TRANSACTIONS},
+    prefetch_ahead, take_varint,
 };
 
 use super::datum::Datum;
 
 const MODES: [AccessMode; 3] = [AccessMode::Read, AccessMode::Write, AccessMode::Credit];
 const CACHED_LAYOUT_COUNT: usize = 16;
-const MAX_NARROW_CELLS: usize = 1 << 16;
+pub(super) const MAX_NARROW_CELLS: usize = 1 << 16;
 
 const CHANGE_KIND: u64 = 0;
 const SAME_LAYOUT_KIND: u64 = 1;
@@ -51,15 +53,19 @@ impl CellGroup {
     pub(super) const COUNT: usize = 4;
     /// The shared groups are first.
     pub(super) const SHARED_COUNT: usize = 2;
+    pub(super) const ALL: [Self; Self::COUNT] = [
+        Self::SharedObserved,
+        Self::SharedUnobserved,
+        Self::PrivateObserved,
+        Self::PrivateUnobserved,
+    ];
 
-    #[inline]
-    pub(super) fn classify_cell(is_shared: bool, is_observed: bool) -> Self {
-        match (is_shared, is_observed) {
-            (true, true) => Self::SharedObserved,
-            (true, false) => Self::SharedUnobserved,
-            (false, true) => Self::PrivateObserved,
-            (false, false) => Self::PrivateUnobserved,
-        }
+    pub(super) fn is_shared(self) -> bool {
+        matches!(self, Self::SharedObserved | Self::SharedUnobserved)
+    }
+
+    pub(super) fn is_observed(self) -> bool {
+        matches!(self, Self::SharedObserved | Self::PrivateObserved)
     }
 }
 
@@ -74,10 +80,6 @@ pub(super) struct RequestHeader<'a> {
 }
 
 impl<'a> RequestHeader<'a> {
-    pub(super) fn count_cells(&self) -> usize {
-        self.cell_counts.iter().sum()
-    }
-
     pub(super) fn append_to(&self, bytes: &mut Vec<u8>) {
         bytes.push(self.is_reply_required.into());
         for count in self.cell_counts {
@@ -110,11 +112,11 @@ fn take_count(rest: &mut &[u8]) -> Option<usize> {
 
 /// One slot of a dependent transaction.
 #[derive(Clone, Copy)]
-pub(super) struct RequestSlot {
-    pub(super) cell: u32,
-    pub(super) mode: AccessMode,
+struct RequestSlot {
+    cell: u32,
+    mode: AccessMode,
     /// Whether so many transactions use the cell that it belongs in their layout.
-    pub(super) is_frequent: bool,
+    is_frequent: bool,
 }
 
 impl RequestSlot {
@@ -124,6 +126,19 @@ impl RequestSlot {
     }
 }
 
+/// Returns whether each of `cell_count` cells belongs in a layout, given the cell of each slot of
+/// `transaction_count` transactions.
+pub(super) fn find_frequent_cells(
+    cell_count: usize,
+    transaction_count: usize,
+    slot_cells: impl Iterator<Item = u32>,
+) -> Vec<bool> {
+    let mut counts = vec![0u32; cell_count];
+    slot_cells.for_each(|cell| counts[cell as usize] += 1);
+    let is_frequent = |&count: &u32| count as usize > transaction_count / 2 + 1;
+    counts.iter().map(is_frequent).collect()
+}
+
 /// Encodes the items of a request.
 pub(super) struct ItemWriter {
     bytes: Vec<u8>,
@@ -131,6 +146,8 @@ pub(super) struct ItemWriter {
     layouts: [Vec<u64>; CACHED_LAYOUT_COUNT],
     current_layout: usize,
     new_layout_count: usize,
+    /// The memory of the last transaction's slots.
+    slots: Vec<RequestSlot>,
 }
 
 impl ItemWriter {
@@ -142,6 +159,7 @@ impl ItemWriter {
             layouts: Default::default(),
             current_layout: 0,
             new_layout_count: 0,
+            slots: Vec::new(),
         }
     }
 
@@ -151,8 +169,28 @@ impl ItemWriter {
         change.append_to(&mut self.bytes);
     }
 
+    /// Appends a transaction, given the mode and the cell of each slot, and the result of
+    /// [`find_frequent_cells`].
     #[inline]
-    pub(super) fn append_transaction(&mut self, slots: &[RequestSlot], record: &[u8]) {
+    pub(super) fn append_slots(
+        &mut self,
+        slots: impl Iterator<Item = (AccessMode, u32)>,
+        frequent_cells: &[bool],
+        record: &[u8],
+    ) {
+        let mut buffer = std::mem::take(&mut self.slots);
+        buffer.clear();
+        buffer.extend(slots.map(|(mode, cell)| RequestSlot {
+            cell,
+            mode,
+            is_frequent: frequent_cells[cell as usize],
+        }));
+        self.append_transaction(&buffer, record);
+        self.slots = buffer;
+    }
+
+    #[inline]
+    fn append_transaction(&mut self, slots: &[RequestSlot], record: &[u8]) {
         let elements = slots.iter().map(RequestSlot::encode_layout_element);
         let is_match = |layout: &Vec<u64>| {
             layout.len() == slots.len() && layout.iter().copied().eq(elements.clone())
@@ -203,10 +241,10 @@ pub(super) enum Item<'a> {
 
 /// A decoded layout, with the variable cells of the last transaction that used it.
 #[derive(Default)]
-struct Layout {
-    accesses: Vec<Access>,
-    cell_indexes: Vec<u32>,
-    variable_slots: Vec<usize>,
+pub(super) struct Layout {
+    pub(super) accesses: Vec<Access>,
+    pub(super) cell_indexes: Vec<u32>,
+    pub(super) variable_slots: Vec<usize>,
 }
 
 impl Layout {
@@ -231,6 +269,72 @@ impl Layout {
         }
         Some(layout)
     }
+
+    /// Returns the approximate memory.
+    pub(super) fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.accesses.capacity() * (size_of::<Access>() + 12)
+    }
+}
+
+/// Removes the cells of `variable_slots` from the front of `rest`, and stores their elements of
+/// `request_cells` in those slots of `cell_indexes`.
+#[inline(always)]
+pub(super) fn take_cells<const WIDTH: usize>(
+    rest: &mut &[u8],
+    variable_slots: &[usize],
+    request_cells: &[u32],
+    cell_indexes: &mut [u32],
+) -> Option<()> {
+    let references = rest.split_off(..variable_slots.len() * WIDTH)?;
+    for (&slot, reference) in variable_slots.iter().zip(references.as_chunks::<WIDTH>().0) {
+        let mut word = [0; 4];
+        word[..WIDTH].copy_from_slice(reference);
+        cell_indexes[slot] = *request_cells.get(u32::from_le_bytes(word) as usize)?;
+    }
+    Some(())
+}
+
+/// The variable cells and the record of a transaction within some items.
+#[derive(Clone, Copy)]
+pub(super) struct ItemPosition {
+    pub(super) offset: u32,
+    /// The index of its layout.
+    pub(super) layout: u16,
+    pub(super) record_length: u16,
+}
+
+/// Returns the layouts of `items`, which have `cell_count` cells, and the position of each
+/// transaction. Returns `None` at a change, at a malformed item, or if a position does not fit.
+pub(super) fn index_transactions(
+    items: &[u8],
+    cell_count: usize,
+) -> Option<(Vec<Layout>, Vec<ItemPosition>)> {
+    let width = if cell_count <= MAX_NARROW_CELLS { 2 } else { 4 };
+    let (cells, mut rest) = (Vec::from_iter(0..cell_count as u32), items);
+    // An entry of the cache starts as the layout without slots.
+    let (mut layouts, mut positions) = (vec![Layout::default()], Vec::new());
+    let (mut cache, mut entry) = ([0; CACHED_LAYOUT_COUNT], 0);
+    let mut remaining_slot_count = MAX_BLOCK_ACCESSES;
+    while !rest.is_empty() {
+        let head = take_varint(&mut rest).filter(|head| head & 3 != CHANGE_KIND)?;
+        if head & 3 != SAME_LAYOUT_KIND {
+            entry = usize::from(*rest.split_off_first()?);
+        }
+        let layout = cache.get_mut(entry)?;
+        if head & 3 == NEW_LAYOUT_KIND {
+            *layout = u16::try_from(layouts.len()).ok()?;
+            layouts.push(Layout::take(&mut rest, &cells, &mut remaining_slot_count)?);
+        }
+        let position = ItemPosition {
+            offset: u32::try_from(items.len() - rest.len()).ok()?,
+            layout: *layout,
+            record_length: u16::try_from(head >> 2).ok()?,
+        };
+        let variable_count = layouts[usize::from(*layout)].variable_slots.len();
+        rest.split_off(..variable_count * width + usize::from(position.record_length))?;
+        (positions.len() < MAX_BLOCK_TRANSACTIONS).then(|| positions.push(position))?;
+    }
+    Some((layouts, positions))
 }
 
 /// Passes each item in `bytes` to `visit`, or returns `None` at a malformed one. `request_cells` has
@@ -277,15 +381,13 @@ fn visit_items_of_width<const WIDTH: usize>(
                 rest = tail;
             }
         }
-        let references = rest.split_off(..layout.variable_slots.len() * WIDTH)?;
         let cell_indexes = &mut layout.cell_indexes[..];
-        for (&slot, reference) in
-            (layout.variable_slots.iter()).zip(references.as_chunks::<WIDTH>().0)
-        {
-            let mut word = [0; 4];
-            word[..WIDTH].copy_from_slice(reference);
-            cell_indexes[slot] = *request_cells.get(u32::from_le_bytes(word) as usize)?;
-        }
+        take_cells::<WIDTH>(
+            &mut rest,
+            &layout.variable_slots,
+            request_cells,
+            cell_indexes,
+        )?;
         visit(Item::Transaction {
             accesses: &layout.accesses,
             cell_indexes,

@@ -152,6 +152,13 @@ impl ReadLayout {
         )
     }
 
+    /// Returns the modes and the key indexes of the transaction with `index` in `sets`.
+    #[inline(always)]
+    pub(super) fn get_slots(&self, sets: &AccessSets, index: usize) -> (&[AccessMode], &[u32]) {
+        let range = sets.get_range(index);
+        (&self.access_modes[range.clone()], &self.key_indexes[range])
+    }
+
     /// Returns the index of the base value of `access`, which must not be a credit.
     #[inline]
     pub(super) fn get_value_index(&self, access: usize) -> u32 {

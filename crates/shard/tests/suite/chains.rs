@@ -45,6 +45,8 @@ struct Chain {
     fingerprint_bits: u32,
     /// The probability with which a program, request or reply is mutated.
     mutation_rate: f64,
+    /// The probability with which a slice has a template, which may be one of another height.
+    template_rate: f64,
     planner: ChainPlanner,
     serial_executor: SerialExecutor,
     unsealed: VecDeque<(Block, u64, Pipeline)>,
@@ -64,6 +66,7 @@ impl Chain {
             random: ChaCha8Rng::seed_from_u64(seed),
             fingerprint_bits,
             mutation_rate: 0.0,
+            template_rate: 0.0,
             planner: ChainPlanner::new(),
             serial_executor: SerialExecutor::new(),
             unsealed: VecDeque::new(),
@@ -91,6 +94,11 @@ impl Chain {
                 true,
             );
             for slice in 0..*slice_count {
+                if self.template_rate > 0.0 && self.random.random_bool(self.template_rate) {
+                    let height =
+                        [block.context().height, u64::MAX][self.random.random_range(0..4) / 3];
+                    pipeline.preload_slice(block, slice, Some(height));
+                }
                 pipeline.run_slice(slice, &self.reference)?;
             }
             let height = block.context().height;
@@ -121,7 +129,7 @@ impl Chain {
                 &*self.runtime,
                 block.context(),
                 read_height,
-                &pipeline.requests,
+                (&pipeline.requests, &pipeline.templates),
                 slices,
             )?;
             self.mutate_messages(replies.iter_mut().map(|(_, reply)| reply));
@@ -240,6 +248,56 @@ fn random_chains_match_the_reference_with_and_without_collisions() {
             .sum::<u32>();
     }
     assert!((transaction_count / 5..transaction_count * 4 / 5).contains(&dependent_count));
+}
+
+/// Asserts that short requests among those of the chains of `create_chain` change no reply.
+fn compare_request_forms(
+    create_chain: impl Fn() -> (Chain, Vec<ChainBlock>),
+    template_rate: f64,
+) -> bool {
+    let [full, mixed] = [0.0, template_rate].map(|template_rate| {
+        let (mut chain, blocks) = create_chain();
+        chain.template_rate = template_rate;
+        chain.run_blocks(&blocks).unwrap()
+    });
+    assert_eq!(mixed.replies, full.replies);
+    mixed.requests != full.requests
+}
+
+#[test]
+fn p4_short_requests_match_the_reference_and_have_the_replies_of_full_ones() {
+    let has_short_request = |&seed: &u64| {
+        compare_request_forms(|| draw_toy_chain(seed, 8), [1.0, 0.5][seed as usize % 2])
+    };
+    assert!((0..600).filter(has_short_request).count() > 590);
+    for kind in WorkloadKind::ALL {
+        let mut workload = Workload::new(WorkloadConfig::new(kind, 1, 5000, 120)).unwrap();
+        let reference = Reference::new(Arc::new(Ledger), &**workload.genesis());
+        let blocks = (0..6).map(|_| workload.generate_block().unwrap()).collect();
+        let blocks = draw_layout(&mut ChaCha8Rng::seed_from_u64(kind as u64), blocks);
+        let create_chain = || {
+            let chain = Chain::new(Arc::new(Ledger), reference.clone(), 1, 30);
+            (chain, blocks.clone())
+        };
+        // A slice that names the fee recipient declares again, and sends a full request.
+        let has_short_request = compare_request_forms(create_chain, 0.8);
+        assert!(
+            has_short_request || kind == WorkloadKind::Adversarial,
+            "{kind}"
+        );
+    }
+}
+
+#[test]
+fn p5_mutated_short_requests_give_an_error_or_a_result() {
+    let mut error_count = 0;
+    for seed in 0..4000 {
+        let (mut chain, blocks) = draw_toy_chain(seed, 4);
+        (chain.mutation_rate, chain.template_rate) = (0.1, 1.0);
+        let result = chain.run_blocks(&blocks);
+        error_count += usize::from(matches!(result, Err(ExecutionError::MalformedRequest(_))));
+    }
+    assert!(error_count > 100, "{error_count}");
 }
 
 /// All chains have the same keys and the same seed, so a retained change would be found.

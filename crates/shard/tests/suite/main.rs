@@ -9,4 +9,5 @@ mod reads;
 mod stale_jobs;
 mod streaming;
 mod support;
+mod templates;
 mod verification;

@@ -152,6 +152,8 @@ fn describe_message(message: &Message) -> String {
         Message::EarlyRead { id, .. } => format!("early read {id:?}"),
         Message::EarlyValues { id, values } => format!("{} early values {id:?}", values.len()),
         Message::StoreKeys(keys) => format!("{} keys to store", keys.len()),
+        Message::StoreTemplate { batch_digest, .. } => format!("template of batch {batch_digest}"),
+        Message::TemplateStatus { .. } => format!("{message:?}"),
         Message::Run(run) => format!("run of height {}", run.height),
         Message::QueryReply { id, answer } => format!(
             "query reply {} {:?}",

@@ -18,6 +18,8 @@ fn needs_protocol_7(message: &Message) -> bool {
         | Message::ChainForecast(_)
         | Message::Divergence(_)
         | Message::StolenTime { .. }
+        | Message::StoreTemplate { .. }
+        | Message::TemplateStatus { .. }
         | Message::DivergentStatus(..) => true,
         Message::Session(envelope) => match envelope.inspect_content().1 {
             Body::AssignSummarized { .. } => true,

@@ -29,4 +29,5 @@ mod slow_paths;
 mod splits;
 mod support;
 mod takeovers;
+mod templates;
 mod vectors;

@@ -7,8 +7,8 @@ use kiroa_planner::{Fingerprinter, KeyDigest, TaskId, attach_key_digest, split_k
 use kiroa_protocol::{Contribution, SlicePlacement};
 use kiroa_reference::Reference;
 use kiroa_shard::{
-    DependencyMessage, ExecutionError, ExecutorInput, Progress, SERIAL_SLICE, SerialExecutor,
-    SliceContext, SliceExecutor,
+    DependencyMessage, ExecutionError, ExecutorInput, ParsedTemplate, Progress, RequestTemplate,
+    SERIAL_SLICE, SerialExecutor, SliceContext, SliceExecutor, UnorderedDeclaration,
 };
 use kiroa_types::{
     AccessSets, Block, BlockContext, Hash, Key, KeyList, Partitioning, Runtime, Update, Value,
@@ -48,6 +48,9 @@ pub(crate) struct Pipeline {
     pub(crate) key_digests: Vec<Option<KeyDigest>>,
     /// The request of each slice to the serial executor.
     pub(crate) requests: Vec<Bytes>,
+    /// The template of each slice whose request is short.
+    pub(crate) templates: Vec<Option<Arc<ParsedTemplate>>>,
+    context: Arc<SliceContext>,
     /// Each input with its slice.
     pub(crate) inputs: Vec<(usize, ExecutorInput)>,
     pub(crate) contributions: Vec<Contribution>,
@@ -61,6 +64,18 @@ impl Pipeline {
         slice_count: usize,
         fingerprint_bits: u32,
         is_chained: bool,
+    ) -> Self {
+        let verdicts = runtime.verify_transactions(&Vec::from_iter(block.iter_transactions()));
+        let layout = (slice_count, fingerprint_bits, is_chained);
+        Self::with_verdicts(runtime, block, layout, &verdicts)
+    }
+
+    /// Like [`Self::new`], given the `verdicts` of the block.
+    pub(crate) fn with_verdicts(
+        runtime: Arc<dyn Runtime>,
+        block: &Block,
+        (slice_count, fingerprint_bits, is_chained): (usize, u32, bool),
+        verdicts: &[bool],
     ) -> Self {
         let context = Arc::new(SliceContext {
             // Some slices of the random tests are above this, and others below.
@@ -77,7 +92,7 @@ impl Pipeline {
         let (mut executors, mut inputs) = (Vec::new(), Vec::new());
         for (slice, placement) in context.placements.iter().enumerate() {
             let encoded = block.slice_transactions(get_range(placement));
-            let verdicts = (context.runtime).verify_transactions(&Vec::from_iter(encoded.iter()));
+            let verdicts = verdicts[get_range(placement)].to_vec();
             inputs.push((slice, ExecutorInput::Verdicts(verdicts)));
             let transactions = encoded.iter_shared().collect();
             executors.push(SliceExecutor::new(
@@ -91,9 +106,37 @@ impl Pipeline {
             summaries: vec![Bytes::new(); slice_count],
             key_digests: vec![None; slice_count],
             requests: vec![Bytes::new(); slice_count],
+            templates: vec![None; slice_count],
+            context,
             inputs,
             contributions: Vec::new(),
         }
+    }
+
+    /// Lets the new executor of `slice` of `block` start as that of a preloaded batch, with a template
+    /// for `template_height` if there is one.
+    pub(crate) fn preload_slice(
+        &mut self,
+        block: &Block,
+        slice: usize,
+        template_height: Option<u64>,
+    ) {
+        let context = &self.context;
+        let encoded = block.slice_transactions(get_range(&context.placements[slice]));
+        let transactions: Arc<[Bytes]> = encoded.iter_shared().collect();
+        let (runtime, fingerprinter) = (&*context.runtime, context.fingerprinter);
+        let declaration =
+            UnorderedDeclaration::new(runtime, &transactions, &fingerprinter, context.partitioning)
+                .unwrap();
+        let template = template_height.map(|height| {
+            let batch = (&transactions[..], &declaration);
+            Arc::new(RequestTemplate::new(runtime, batch, fingerprinter, height).unwrap())
+        });
+        self.templates[slice] =
+            (template.as_ref()).map(|it| Arc::new(ParsedTemplate::parse(it.as_bytes()).unwrap()));
+        self.executors[slice] = SliceExecutor::new(context.clone(), slice as u8, transactions)
+            .with_declaration(Some(Arc::new(declaration)))
+            .with_template(template);
     }
 
     /// Records what `slice` produced, and answers its reads from `reference`.
@@ -114,7 +157,10 @@ impl Pipeline {
         }
         for message in progress.messages {
             match message.destination {
-                SERIAL_SLICE => self.requests[slice] = message.payload,
+                SERIAL_SLICE => {
+                    self.templates[slice].take_if(|_| message.round == 0);
+                    self.requests[slice] = message.payload;
+                }
                 _ => self.inputs.push(convert_message(slice, message)),
             }
         }
@@ -142,14 +188,15 @@ pub(crate) fn execute_requests(
     runtime: &dyn Runtime,
     block: &BlockContext,
     read_height: u64,
-    requests: &[Bytes],
+    (requests, templates): (&[Bytes], &[Option<Arc<ParsedTemplate>>]),
     slices: impl IntoIterator<Item = usize>,
 ) -> Result<Vec<(u16, Bytes)>, ExecutionError> {
     executor.begin_block(block, read_height, requests.len() as u16)?;
     let mut replies = Vec::new();
     for slice in slices {
         assert!(replies.is_empty(), "a reply preceded slice {slice}");
-        replies = executor.add_request(runtime, slice as u16, &requests[slice])?;
+        let template = templates.get(slice).and_then(Option::as_ref);
+        replies = executor.add_request(runtime, slice as u16, &requests[slice], template)?;
     }
     Ok(replies)
 }

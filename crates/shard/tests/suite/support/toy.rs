@@ -84,6 +84,14 @@ impl CompactRuntime for Toy {
         record.extend_from_slice(transaction);
     }
 
+    /// At an odd height, it appends nothing, as the default does.
+    fn append_expected_record(&self, height: u64, transaction: &[u8], record: &mut Vec<u8>) {
+        if height.is_multiple_of(2) {
+            record.push(true.into());
+            record.extend_from_slice(transaction);
+        }
+    }
+
     fn execute_record(
         &self,
         context: &BlockContext,
