@@ -6,6 +6,7 @@ mod refusals;
 mod rounds;
 #[cfg(test)]
 mod scenarios;
+mod succession;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -16,12 +17,13 @@ use kiroa_protocol::{
 };
 use kiroa_types::{BuildId, ClusterMembers, Header, NodeId, Runtime, StateVersion, Topology};
 
-use self::refusals::DeferredRequest;
+use self::{refusals::DeferredRequest, succession::ProbeJob};
 use crate::{
     CoordinatorOptions,
     commits::Commits,
     detector::Load,
     election::{Election, ElectionContext, WitnessReport},
+    handover::HandoverPolicy,
     health::{Health, Selection},
     heartbeats::Heartbeats,
     membership::{MembershipContext, Reconciler, is_change_pending},
@@ -39,6 +41,7 @@ enum JobResult {
     Planned(Planned),
     Compared(Compared),
     Assembled(Box<Assembled>),
+    Probed(ProbeJob),
 }
 
 impl From<Planned> for Completion {
@@ -75,6 +78,10 @@ pub struct Coordinator {
     /// When the earliest timer was due after the last input.
     deadline: Option<Timestamp>,
     election: Election,
+    handover: HandoverPolicy,
+    other_coordinators: Vec<NodeId>,
+    /// Whether the job of a probe is running. There is at most one.
+    has_probe_job: bool,
     /// The epoch that `health`, `pipeline` and `requests` belong to, while this coordinator leads it.
     led_epoch: Option<u64>,
     /// The replicas of the layout in which this coordinator elects.
@@ -122,6 +129,9 @@ impl Coordinator {
             now: Timestamp::ZERO,
             deadline: None,
             election,
+            handover: HandoverPolicy::default(),
+            other_coordinators: Vec::new(),
+            has_probe_job: false,
             led_epoch: None,
             replicas: Replicas::new(topology),
             split: None,
@@ -349,6 +359,9 @@ impl Coordinator {
                 self.pipeline.record_disk_progress(self.now);
                 return Change::Nothing;
             }
+            (NodeId::Coordinator(sender), Message::Handover(message)) => {
+                self.handle_handover_message(sender, message, outbox)
+            }
             (NodeId::Coordinator(_), Message::HeightRequest(id)) => {
                 let report = Message::HeightReport {
                     id,
@@ -478,6 +491,7 @@ impl Coordinator {
                 self.health.clear_evidence();
             }
             self.is_evidence_kept &= led_epoch.is_none();
+            self.handover.clear_evidence();
             self.reconciler = Reconciler::default();
             self.requests.end_epoch();
             self.pipeline.start_epoch(self.election.epoch());
@@ -559,6 +573,7 @@ impl Machine for Coordinator {
         match input {
             Input::Message { from, message } => change = self.handle_message(from, message, outbox),
             Input::Completion(Completion(JobResult::Planned(planned))) => {
+                self.record_planning_time();
                 let (pipeline, context) = &mut self.borrow_pipeline(outbox);
                 pipeline.handle_plans(planned, context)
             }
@@ -569,6 +584,9 @@ impl Machine for Coordinator {
             Input::Completion(Completion(JobResult::Assembled(assembled))) => {
                 self.requests.queries().handle_assembled(*assembled)
             }
+            Input::Completion(Completion(JobResult::Probed(job))) => {
+                self.finish_probe_job(job, outbox)
+            }
             Input::Request { id, request } => self.admit_request(id, request, outbox),
             Input::Reachability { peer, is_reachable } => {
                 self.handle_reachability(peer, is_reachable, outbox)
@@ -576,6 +594,7 @@ impl Machine for Coordinator {
             Input::StolenTime { .. } => change = Change::Nothing,
             Input::Membership(members) => {
                 self.election.set_members(&members);
+                self.other_coordinators = self.election.list_other_coordinators(&members);
                 self.health
                     .set_members(&members.shards, self.election.is_leading());
                 self.set_targets(&members);

@@ -5,6 +5,7 @@
 //! | component | job |
 //! |---|---|
 //! | `election` | epochs, adoption, admission, the lease |
+//! | `handover` | the durations of one job on every coordinator in; a successor out |
 //! | `detector` | latency samples and timer lag in; each shard's state and the load level out |
 //! | `health` | those states, builds and missing paths in; usable shards and read advice out |
 //! | `membership` | each partition's next record |
@@ -17,6 +18,7 @@ mod coordinator;
 mod detector;
 mod divergence;
 mod election;
+mod handover;
 mod health;
 mod heartbeats;
 mod history;

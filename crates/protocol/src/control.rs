@@ -177,6 +177,8 @@ pub enum Message {
         /// Whether the sender has the template.
         is_stored: bool,
     },
+    /// Between coordinators, from protocol 7 on.
+    Handover(crate::HandoverMessage),
 }
 
 impl From<Envelope> for Message {

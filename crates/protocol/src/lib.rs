@@ -14,6 +14,7 @@ mod epoch;
 mod fence;
 mod frame;
 mod generations;
+mod handover;
 mod limits;
 mod link;
 mod machine;
@@ -47,6 +48,7 @@ pub use epoch::{
 pub use fence::{Admitted, Envelope, Fence, Tag, Verdict};
 pub use frame::{Connection, Fragment, Frame, FrameError, Hop, MAX_FRAME_BYTES};
 pub use generations::Generations;
+pub use handover::HandoverMessage;
 pub use link::{LinkOptions, MAX_MESSAGE_BYTES, are_peers};
 pub use machine::{
     DRAIN_TIME, Input, Job, JobClass, Machine, Outbox, RequestId, STOLEN_TIME_INTERVAL, Stage,

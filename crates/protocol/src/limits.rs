@@ -111,6 +111,7 @@ impl Message {
             Self::Query { .. }
             | Self::Divergence(_)
             | Self::QueryReply { .. }
+            | Self::Handover(_)
             | Self::HeightRequest(_)
             | Self::HeightReport { .. }
             | Self::StoreKeys(_)

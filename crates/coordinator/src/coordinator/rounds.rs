@@ -20,6 +20,7 @@ impl Coordinator {
     pub(super) fn send_heartbeats(&mut self, outbox: &mut Outbox<Self>) {
         let is_round = self.heartbeats.start_due_round(self.now);
         self.announce_divergence(is_round, outbox);
+        self.advance_handover(is_round, outbox);
         if !self.heartbeats.start_due_update(self.now, is_round) && !is_round {
             return;
         }

@@ -51,7 +51,8 @@ pub(super) struct LeaderView {
     /// For each partition, whether a majority reports the lease as expired.
     pub(super) silences: Vec<bool>,
     pub(super) latency: Duration,
-    /// Whether this standby has no route to it. They exchange no messages, so the cause is a reset.
+    /// Whether this standby has no route to it. It sends that leader only the replies to probes, so
+    /// the cause is a reset, or a leader that has stopped right after its probe.
     pub(super) is_unreachable: bool,
 }
 
@@ -84,6 +85,8 @@ pub(super) struct Lease {
     start_height: u64,
     /// The epoch whose leader a client has lost, and the time of that report.
     client_report: Option<(u64, Timestamp)>,
+    /// The epoch whose leader has asked this standby to take over, and the time of that request.
+    handover_request: Option<(u64, Timestamp)>,
 }
 
 impl Lease {
@@ -144,6 +147,10 @@ impl Lease {
         self.client_report = Some((epoch, now));
     }
 
+    pub(super) fn record_handover_request(&mut self, now: Timestamp, epoch: u64) {
+        self.handover_request = Some((epoch, now));
+    }
+
     /// Returns why this standby, which has `own_latency`, may replace `leader`. Every wait grows by
     /// `margin`, and after a failed handover the other standbys go first.
     pub(super) fn find_takeover_cause(
@@ -182,9 +189,9 @@ impl Lease {
         let is_slow = evidence
             .slowness
             .is_full(now, !excess.is_zero(), timeout + margin);
-        let is_reported = self
-            .client_report
-            .is_some_and(|(epoch, time)| epoch == leader.epoch && now < time + LEADER_LEASE);
+        let [is_reported, is_requested] = [self.client_report, self.handover_request].map(|it| {
+            it.is_some_and(|(epoch, time)| epoch == leader.epoch && now < time + LEADER_LEASE)
+        });
         let causes = [
             (is_reported, "a client has lost the leader"),
             (
@@ -214,7 +221,7 @@ impl Lease {
                 due_cause = Some(cause);
             }
         }
-        due_cause
+        due_cause.or(is_requested.then_some("the leader hands over"))
     }
 }
 

@@ -343,6 +343,16 @@ impl Election {
         self.lease.record_client_report(now, epoch);
     }
 
+    /// Records that the leader of `epoch` asks this standby to take over.
+    pub(crate) fn record_handover_request(&mut self, now: Timestamp, epoch: u64) {
+        self.lease.record_handover_request(now, epoch);
+    }
+
+    pub(crate) fn list_other_coordinators(&self, members: &ClusterMembers) -> Vec<NodeId> {
+        let ids = members.coordinators.iter().filter(|&&id| id != self.id);
+        ids.copied().map(NodeId::Coordinator).collect()
+    }
+
     /// Withholds the lease while this leader `is_impaired`.
     pub(crate) fn update_lease(&mut self, context: &mut ElectionContext<'_>, is_impaired: bool) {
         let height = context.commits.history().committed_height();

@@ -211,6 +211,11 @@ impl Requests {
         self.waiters.len()
     }
 
+    /// Returns whether a submission on a stream awaits its result.
+    pub(crate) fn has_pending_submission(&self) -> bool {
+        self.waiters.iter().any(|waiter| waiter.stream.is_some())
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<Timestamp> {
         let deadlines = self.waiters.iter().map(|waiter| waiter.deadline);
         deadlines.chain(self.queries.poll_timeout()).min()

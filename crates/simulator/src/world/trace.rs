@@ -112,6 +112,7 @@ fn describe_message(message: &Message) -> String {
                 tag.session.derive_version()
             )
         }
+        Message::Handover(message) => format!("{message:?}"),
         Message::HeightRequest(_) | Message::HeightReport { .. } => format!("{message:?}"),
         Message::PathProbe(probe) => format!("path probe {:?}", probe.sent_at),
         Message::ShardHeartbeat { live_attempts, .. } => {

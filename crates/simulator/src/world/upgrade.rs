@@ -20,6 +20,7 @@ fn needs_protocol_7(message: &Message) -> bool {
         | Message::StolenTime { .. }
         | Message::StoreTemplate { .. }
         | Message::TemplateStatus { .. }
+        | Message::Handover(_)
         | Message::DivergentStatus(..) => true,
         Message::Session(envelope) => match envelope.inspect_content().1 {
             Body::AssignSummarized { .. } => true,
