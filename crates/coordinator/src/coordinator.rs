@@ -7,6 +7,7 @@ mod rounds;
 #[cfg(test)]
 mod scenarios;
 mod succession;
+mod zone_loss;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -191,6 +192,7 @@ impl Coordinator {
                 false => self.get_load().compute_margin(),
             },
             latency: self.measure_latency(),
+            is_leader_zone_lost: self.is_leader_zone_lost(),
             replicas: &mut self.replicas,
             children: self.split.as_ref().map(Split::children),
             heartbeats: &mut self.heartbeats,
@@ -448,7 +450,7 @@ impl Coordinator {
         }
     }
 
-    fn handle_reachability(&mut self, peer: NodeId, is_reachable: bool, outbox: &mut Outbox<Self>) {
+    fn handle_reachability(&mut self, peer: NodeId, is_reachable: bool) {
         tracing::info!(%peer, is_reachable, "peer reachability changed");
         match peer {
             NodeId::Shard(id) => {
@@ -457,25 +459,21 @@ impl Coordinator {
                     .record_reachability(self.now, id, is_reachable)
             }
             NodeId::State { .. } => {
-                // A standby sends shards nothing. If the replica failed with a zone, it would learn of
-                // that zone's shards only after its first blocks have waited for them.
-                if !is_reachable
-                    && self.election.is_standby()
-                    && self.now >= self.next_shard_heartbeat
-                {
-                    self.next_shard_heartbeat = self.now + TIMING.response_timeout;
-                    let id = self.heartbeats.issue_id(self.now);
-                    for shard in self.health.iter_members() {
-                        outbox.send_message(NodeId::Shard(shard), Message::HeightRequest(id));
-                    }
-                }
-                self.replicas.record_reachability(peer, is_reachable);
+                self.replicas
+                    .record_reachability(self.now, peer, is_reachable);
                 if let Some(split) = &mut self.split {
-                    split.children_mut().record_reachability(peer, is_reachable);
+                    split
+                        .children_mut()
+                        .record_reachability(self.now, peer, is_reachable);
                 }
                 self.heartbeats.request_round(self.now);
             }
-            NodeId::Coordinator(_) => self.election.record_reachability(peer, is_reachable),
+            NodeId::Coordinator(_) => {
+                // The link's timeout of a census is no reset: lag can explain it.
+                let wait = (self.health.detector().get_census()).measure_wait(self.now, peer);
+                let is_reset = !is_reachable && wait < Some(TIMING.heartbeat_interval);
+                self.election.record_reachability(peer, !is_reset)
+            }
         }
     }
 
@@ -505,9 +503,15 @@ impl Coordinator {
     fn advance_state(&mut self, change: Change, outbox: &mut Outbox<Self>) {
         self.advance_split();
         self.follow_election();
+        self.health.detector_mut().update_silences(self.now);
+        let was_standby = self.election.is_standby();
         let (election, context) = &mut self.borrow_election();
         for session in election.advance(context) {
             outbox.record_stage(session, Stage::Committed);
+        }
+        if was_standby && !self.election.is_standby() {
+            // The election's own requests reach every shard.
+            self.start_census(None);
         }
         self.follow_election();
         let is_active = self.election.is_active();
@@ -571,7 +575,10 @@ impl Machine for Coordinator {
         self.now = now;
         let mut change = Change::Other;
         match input {
-            Input::Message { from, message } => change = self.handle_message(from, message, outbox),
+            Input::Message { from, message } => {
+                self.health.detector_mut().record_message(now, from);
+                change = self.handle_message(from, message, outbox)
+            }
             Input::Completion(Completion(JobResult::Planned(planned))) => {
                 self.record_planning_time();
                 let (pipeline, context) = &mut self.borrow_pipeline(outbox);
@@ -589,7 +596,7 @@ impl Machine for Coordinator {
             }
             Input::Request { id, request } => self.admit_request(id, request, outbox),
             Input::Reachability { peer, is_reachable } => {
-                self.handle_reachability(peer, is_reachable, outbox)
+                self.handle_reachability(peer, is_reachable)
             }
             Input::StolenTime { .. } => change = Change::Nothing,
             Input::Membership(members) => {

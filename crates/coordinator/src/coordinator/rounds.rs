@@ -30,6 +30,9 @@ impl Coordinator {
             election.update_lease(context, is_impaired);
         }
         let id = self.heartbeats.issue_id(self.now);
+        if is_round {
+            self.send_due_census(id, outbox);
+        }
         let requested_receipts = is_round
             .then(|| self.commits.take_receipt_request(self.now))
             .flatten();

@@ -3,15 +3,20 @@
 //! A sample is *late* only in comparison with other shards that did the same work at the same time,
 //! so a cluster that is slow as a whole has no slow shard. See journal/failure-detector.md.
 
+mod census;
 mod load;
 mod prober;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{Backoff, Timestamp};
+use kiroa_types::NodeId;
 
-pub(crate) use self::load::{Load, LoadEstimator, LoadLevel};
 use self::prober::{PathProber, Probe};
+pub(crate) use self::{
+    census::Census,
+    load::{Load, LoadEstimator, LoadLevel},
+};
 use crate::timing::TIMING;
 
 /// What a shard is expected to do with a slice.
@@ -20,7 +25,7 @@ pub(crate) enum PeerState {
     Healthy,
     /// It was late or failed, and gets no work until its probes are on time.
     Slow,
-    /// No route to it answers.
+    /// No route to it answers, or it has not answered a [`Census`].
     Unreachable,
 }
 
@@ -77,6 +82,8 @@ struct Suspicion {
 #[derive(Default)]
 struct Peer {
     is_unreachable: bool,
+    /// Whether it has sent nothing since a census.
+    is_silent: bool,
     suspicion: Option<Suspicion>,
     /// Whether a block has waited for it, and no full probe has been on time since.
     has_delayed: bool,
@@ -92,7 +99,7 @@ struct Peer {
 
 impl Peer {
     fn get_state(&self) -> PeerState {
-        match (self.is_unreachable, self.suspicion) {
+        match (self.is_unreachable || self.is_silent, self.suspicion) {
             (true, _) => PeerState::Unreachable,
             (false, Some(_)) => PeerState::Slow,
             (false, None) => PeerState::Healthy,
@@ -104,6 +111,7 @@ pub(crate) struct FailureDetector {
     load: LoadEstimator,
     peers: BTreeMap<u16, Peer>,
     prober: PathProber,
+    census: Census,
     /// The median `peak_excess`: what this cluster's healthy shards do without a fault.
     jitter: Duration,
     /// When a block with a backup last executed.
@@ -119,6 +127,7 @@ impl FailureDetector {
             load: LoadEstimator::new(saturation_bytes),
             peers: BTreeMap::new(),
             prober: PathProber::default(),
+            census: Census::default(),
             jitter: Duration::ZERO,
             repaired_at: None,
             has_changed: false,
@@ -136,6 +145,7 @@ impl FailureDetector {
         for peer in self.peers.values_mut() {
             *peer = Peer {
                 is_unreachable: peer.is_unreachable,
+                is_silent: peer.is_silent,
                 ..Peer::default()
             };
         }
@@ -196,6 +206,43 @@ impl FailureDetector {
         self.cancel_probes();
         if !is_reachable {
             self.record_failure(now, id, "it is unreachable");
+        }
+    }
+
+    pub(crate) fn get_census(&self) -> &Census {
+        &self.census
+    }
+
+    /// Replaces the census. The shards that the last one found silent remain so.
+    pub(crate) fn set_census(&mut self, census: Census) {
+        self.census = census;
+    }
+
+    /// Records any message from `node`, which ends its silence.
+    pub(crate) fn record_message(&mut self, now: Timestamp, node: NodeId) {
+        self.census.record_message(now, node);
+        if let NodeId::Shard(id) = node {
+            self.set_silence(id, false);
+        }
+    }
+
+    /// Finds the shards whose answer to the census has become overdue.
+    pub(crate) fn update_silences(&mut self, now: Timestamp) {
+        for id in (self.census).list_silent_shards(now, self.compute_tolerance(now)) {
+            self.set_silence(id, true);
+        }
+    }
+
+    fn set_silence(&mut self, id: u16, is_silent: bool) {
+        if let Some(peer) = self
+            .peers
+            .get_mut(&id)
+            .filter(|it| it.is_silent != is_silent)
+        {
+            tracing::debug!(shard = id, is_silent, "the silence of a shard changed");
+            peer.is_silent = is_silent;
+            self.has_changed = true;
+            self.cancel_probes();
         }
     }
 

@@ -51,9 +51,10 @@ pub(super) struct LeaderView {
     /// For each partition, whether a majority reports the lease as expired.
     pub(super) silences: Vec<bool>,
     pub(super) latency: Duration,
-    /// Whether this standby has no route to it. It sends that leader only the replies to probes, so
-    /// the cause is a reset, or a leader that has stopped right after its probe.
+    /// Whether this standby has no route to it, because of a reset or right after one of its probes.
     pub(super) is_unreachable: bool,
+    /// Whether it has become silent together with a replica of every partition.
+    pub(super) is_zone_lost: bool,
 }
 
 /// A standby's evidence against one coordinator. It outlasts that coordinator's restarts.
@@ -194,6 +195,7 @@ impl Lease {
         });
         let causes = [
             (is_reported, "a client has lost the leader"),
+            (leader.is_zone_lost, "the leader is lost with its zone"),
             (
                 evidence.epoch_count > MAX_FAILED_EPOCHS,
                 "the leader's epochs end without a commit",
@@ -241,6 +243,7 @@ mod tests {
             silences: vec![false; 2],
             latency: Duration::from_millis(latency_milliseconds),
             is_unreachable: false,
+            is_zone_lost: false,
         }
     }
 

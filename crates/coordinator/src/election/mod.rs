@@ -74,6 +74,8 @@ pub(crate) struct ElectionContext<'a> {
     pub(crate) margin: Duration,
     /// The time that this node's exchanges with the shards and replicas take.
     pub(crate) latency: Duration,
+    /// Whether this standby has lost the leader together with a replica of every partition.
+    pub(crate) is_leader_zone_lost: bool,
     pub(crate) replicas: &'a mut Replicas,
     /// During a split, the replicas of the next layout.
     pub(crate) children: Option<&'a Replicas>,
@@ -468,6 +470,7 @@ impl Election {
                     .map(|it| it.has_majority(reports_silence)),
             ),
             latency: self.find_leader_latency(now, replicas),
+            is_zone_lost: context.is_leader_zone_lost,
             is_unreachable: self
                 .unreachable_coordinators
                 .contains(&get_epoch_owner(self.epoch)),

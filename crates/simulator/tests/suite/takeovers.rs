@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use kiroa_protocol::{JobClass, Stage};
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Scenario, Trigger};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, LatencyLimit, NodeSet, Scenario,
+    Trigger,
+};
 use kiroa_types::NodeId;
 
 use crate::support::{
-    assert_scenario_passes, build_scenario, build_topology, create_fault, millis, name_replica,
+    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
+    name_replica,
 };
 
 const LEADER: NodeId = NodeId::Coordinator(0);
@@ -104,4 +108,96 @@ fn stall_that_no_shard_causes_deposes_no_leader_while_one_shard_is_down() {
         scenario.phases[1].faults.pop();
         assert_eq!(election_count, count_elections(&scenario), "{kind:?}");
     }
+}
+
+/// Returns a cluster in three zones that commits a block every 100 ms, with late messages.
+fn build_paced_scenario(faults: Vec<Fault>) -> Scenario {
+    let mut scenario = build_scenario(build_topology(2, 6, 2, 3), millis(5000), faults);
+    scenario.latency = millis(1);
+    scenario.client.interval = millis(100);
+    scenario.client.leader_poll_interval = Some(millis(25));
+    (
+        scenario.client.upload_probability,
+        scenario.client.preload_probability,
+    ) = (1.0, 0.0);
+    scenario.phases[1].noise.tail_delay = 0.01;
+    scenario
+}
+
+fn limit_latency(scenario: &mut Scenario, start_ms: u64, max_latency_ms: u64) {
+    scenario.phases[1].latency_limit = Some(LatencyLimit {
+        start: millis(start_ms),
+        max_latency: millis(max_latency_ms),
+        is_between_commits: false,
+    });
+}
+
+/// Returns the fault that drops what the zone of `coordinator` sends to the other zones.
+fn mute_zone(times_ms: std::ops::Range<u64>, coordinator: u16) -> Fault {
+    let zone = NodeSet::from([
+        NodeId::Coordinator(coordinator),
+        NodeId::Shard(coordinator),
+        NodeId::Shard(coordinator + 3),
+        name_replica(0, coordinator),
+        name_replica(1, coordinator),
+    ]);
+    let kind = FaultKind::Link {
+        peers: NodeSet::Complement(zone.clone().into()),
+        is_inbound: false,
+        is_outbound: true,
+        filter: FrameFilter::All,
+        action: FrameAction::Drop,
+    };
+    create_fault(times_ms, zone, kind)
+}
+
+/// Returns the elections of all seeds of `scenario`, without the first of each.
+fn count_takeovers(scenario: Scenario) -> u64 {
+    assert_scenario_passes(scenario, &[]).get_count("node.elections") - SEED_COUNT
+}
+
+#[test]
+fn leader_whose_zone_sends_nothing_is_replaced_before_its_lease_ends() {
+    let mut scenario = build_paced_scenario(vec![mute_zone(2000..5000, 0)]);
+    limit_latency(&mut scenario, 1000, 300);
+    assert_eq!(count_takeovers(scenario), SEED_COUNT);
+}
+
+#[test]
+fn leader_stays_when_the_zone_of_its_standby_or_a_third_one_is_lost_and_returns() {
+    for (zone, duration_ms) in [(1, 120), (1, 200), (1, 1000), (2, 1000)] {
+        let fault = mute_zone(2000..2000 + duration_ms, zone);
+        assert_eq!(count_takeovers(build_paced_scenario(vec![fault])), 0);
+    }
+}
+
+#[test]
+fn leader_that_pauses_for_200_ms_stays_although_a_zone_was_lost_earlier() {
+    let pause = create_fault(3000..3200, LEADER, FaultKind::Pause);
+    let scenario = build_paced_scenario(vec![mute_zone(1000..5000, 2), pause]);
+    assert_eq!(count_takeovers(scenario), 0);
+}
+
+/// Beside busy programs, a job waits for a core although timers and messages do not.
+fn delay_jobs(nodes: impl Into<NodeSet>) -> Fault {
+    let delay = FaultKind::DelayJobs(JobClass::Critical, millis(70));
+    create_fault(1000..5000, nodes, delay)
+}
+
+#[test]
+fn leader_whose_jobs_wait_for_a_core_hands_over_within_2_seconds_without_a_late_block() {
+    let mut scenario = build_paced_scenario(vec![delay_jobs(LEADER)]);
+    (scenario.client.interval, scenario.client.window) = (millis(300), 1);
+    for (start_ms, max_latency_ms) in [(500, 300), (3000, 75)] {
+        limit_latency(&mut scenario, start_ms, max_latency_ms);
+        let coverage = assert_scenario_passes(scenario.clone(), &["node.handovers"]);
+        assert_eq!(coverage.get_count("node.elections"), 2 * SEED_COUNT);
+    }
+}
+
+#[test]
+fn leader_stays_if_the_jobs_of_its_standby_wait_as_long() {
+    let scenario = build_paced_scenario(vec![delay_jobs(NodeSet::Coordinators)]);
+    let coverage = assert_scenario_passes(scenario, &["node.processor_probes"]);
+    assert_eq!(coverage.get_count("node.elections"), SEED_COUNT);
 }

@@ -1,0 +1,62 @@
+//! How a standby notices the loss of a zone before the lease ends (journal/zone-takeover.md).
+
+use std::collections::BTreeSet;
+
+use kiroa_protocol::{HeartbeatId, LEADER_LEASE, Message, Outbox, get_epoch_owner};
+use kiroa_types::NodeId;
+
+use super::Coordinator;
+use crate::{
+    detector::{Census, LoadLevel},
+    heartbeats::to_sequence,
+    replicas::{Partition, Replica},
+    timing::TIMING,
+};
+
+impl Coordinator {
+    /// Starts a census of the shards and the `leader`, and returns the nodes to ask.
+    pub(super) fn start_census(&mut self, leader: Option<NodeId>) -> BTreeSet<NodeId> {
+        let shards = self.health.iter_members().map(NodeId::Shard);
+        let nodes = BTreeSet::from_iter(shards.chain(leader));
+        let census = Census::start(self.now, nodes.clone());
+        self.health.detector_mut().set_census(census);
+        nodes
+    }
+
+    /// A standby exchanges messages only with the replicas. If one has just failed, perhaps with
+    /// its zone, the standby asks the other nodes with the heartbeat `id`.
+    pub(super) fn send_due_census(&mut self, id: HeartbeatId, outbox: &mut Outbox<Self>) {
+        let census_start = self.health.detector().get_census().get_start_time();
+        // An answer is missing if its round is at least half an interval old.
+        let answered_since = self.now.saturating_sub(TIMING.heartbeat_interval * 3 / 2);
+        let has_failed_since_census = |replica: &Replica| {
+            let has_answered = |time| replica.get_status_since(to_sequence(time)).is_some();
+            has_answered(census_start) && !(replica.is_reachable() && has_answered(answered_since))
+        };
+        if !self.election.is_standby()
+            || self.now < census_start + LEADER_LEASE
+            || !self.replicas.iter_members().any(has_failed_since_census)
+        {
+            return;
+        }
+        let leader = get_epoch_owner(self.election.epoch());
+        let leader = Some(leader).filter(|it| self.other_coordinators.contains(it));
+        for node in self.start_census(leader) {
+            outbox.send_message(node, Message::HeightRequest(id));
+        }
+    }
+
+    /// Returns whether the leader has become silent together with a replica of every partition,
+    /// while most shards answer. The lease outlasts a pause of one process, which this is not.
+    pub(super) fn is_leader_zone_lost(&self) -> bool {
+        let (now, census) = (self.now, self.health.detector().get_census());
+        let has_lost_member = |partition: &Partition| {
+            (partition.members().iter()).any(|it| it.is_lost_within(now, LEADER_LEASE))
+        };
+        let margin = TIMING.answer_timeout + self.health.detector().compute_tolerance(now);
+        now < census.get_start_time() + LEADER_LEASE
+            && self.get_load().level != LoadLevel::Overloaded
+            && census.is_silent(now, get_epoch_owner(self.election.epoch()), margin)
+            && self.replicas.iter_partitions().all(has_lost_member)
+    }
+}
