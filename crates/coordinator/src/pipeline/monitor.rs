@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::{Backoff, LatencyEstimator, Metrics, Timestamp};
+use kiroa_protocol::{Backoff, LEADER_LEASE, LatencyEstimator, Metrics, Timestamp};
 
 use super::stragglers::{HostEvidence, SliceEvidence};
 use crate::{detector::LoadLevel, timing::TIMING};
@@ -135,6 +135,8 @@ impl Scope {
 pub(super) struct Watch {
     runnable_since: Timestamp,
     expected_duration: Duration,
+    /// The latest time of the first poll.
+    overdue_at: Timestamp,
     /// The start of the attempt, while `deadline` is that of its verification.
     verifying_since: Option<Timestamp>,
     deadline: Timestamp,
@@ -205,13 +207,38 @@ impl Watch {
     }
 }
 
+/// The usual time of a step for each MiB. Its initial value fits a slow cluster and a whole block.
+struct UsualTime {
+    estimator: LatencyEstimator,
+    is_measured: bool,
+}
+
+impl UsualTime {
+    fn new(initial: Duration) -> Self {
+        Self {
+            estimator: LatencyEstimator::new(initial),
+            is_measured: false,
+        }
+    }
+
+    /// A lower first sample replaces the initial value, which would else outlast 20 blocks.
+    fn record_sample(&mut self, duration: Duration, byte_count: usize) {
+        let sample = duration.div_f64(count_mebibytes(byte_count));
+        if !self.is_measured && !sample.is_zero() {
+            self.estimator = LatencyEstimator::new(sample.min(self.estimator.mean()));
+            self.is_measured = true;
+        }
+        self.estimator.record_sample(sample);
+    }
+}
+
 /// What all watches share.
 pub(super) struct Monitor {
     min_timeout: Duration,
     /// The time from runnable to executed, for each MiB.
-    execution_time: LatencyEstimator,
+    execution_time: UsualTime,
     /// The time from an attempt's start until every slice is verified, for each MiB.
-    verification_time: LatencyEstimator,
+    verification_time: UsualTime,
     backup_credit_bytes: isize,
     max_backup_credit_bytes: isize,
     /// Paces retries, and the backups that the token bucket does not cover, until a block executes.
@@ -229,8 +256,8 @@ impl Monitor {
     pub(super) fn new(min_timeout: Duration, backup_burst_bytes: usize, seed: u64) -> Self {
         Self {
             min_timeout,
-            execution_time: LatencyEstimator::new(min_timeout / 12),
-            verification_time: LatencyEstimator::new(min_timeout / 12),
+            execution_time: UsualTime::new(min_timeout / 12),
+            verification_time: UsualTime::new(min_timeout / 12),
             backup_credit_bytes: backup_burst_bytes as isize,
             max_backup_credit_bytes: backup_burst_bytes as isize,
             backoff: Backoff::new(seed),
@@ -245,8 +272,8 @@ impl Monitor {
         self.min_timeout / 2
     }
 
-    fn compute_timeout(&self, usual_time: &LatencyEstimator, byte_count: usize) -> Duration {
-        let timeout = (usual_time.mean() * 2).mul_f64(count_mebibytes(byte_count));
+    fn compute_timeout(&self, usual_time: &UsualTime, byte_count: usize) -> Duration {
+        let timeout = (usual_time.estimator.mean() * 2).mul_f64(count_mebibytes(byte_count));
         let max_timeout = self.min_timeout.max(TIMING.response_timeout);
         timeout.clamp(self.get_min_duration(), max_timeout)
     }
@@ -264,11 +291,17 @@ impl Monitor {
         let verifying_since = verifying_since.filter(|&it| now <= it + expected_duration);
         let timeout = self.compute_timeout(&self.verification_time, byte_count);
         let verified_by = verifying_since.iter().map(|&it| now.max(it + timeout));
+        // The first block of a new leader follows a fault, and is the most likely to need a backup.
+        let overdue_at = match self.execution_time.is_measured {
+            true => now + expected_duration,
+            false => now + expected_duration.min(LEADER_LEASE.max(self.get_min_duration())),
+        };
         Watch {
             runnable_since: now,
             expected_duration,
+            overdue_at,
             verifying_since,
-            deadline: verified_by.fold(now + expected_duration, Ord::min),
+            deadline: verified_by.fold(overdue_at, Ord::min),
             poll: None,
             last_revision: None,
             poll_backoff: Backoff::default(),
@@ -287,11 +320,10 @@ impl Monitor {
         let Some(started_at) = watch.verifying_since.take() else {
             return;
         };
-        let sample = (now - started_at).div_f64(count_mebibytes(byte_count));
-        self.verification_time.record_sample(sample);
-        let deadline = watch.runnable_since + watch.expected_duration;
-        if watch.deadline < deadline {
-            (watch.deadline, watch.poll) = (deadline, None);
+        self.verification_time
+            .record_sample(now - started_at, byte_count);
+        if watch.deadline < watch.overdue_at {
+            (watch.deadline, watch.poll) = (watch.overdue_at, None);
         }
     }
 
@@ -309,7 +341,7 @@ impl Monitor {
             false => now - watch.runnable_since,
         };
         let duration = watch.map_or(Duration::ZERO, measure_watch);
-        (self.execution_time).record_sample(duration.div_f64(count_mebibytes(byte_count)));
+        self.execution_time.record_sample(duration, byte_count);
         let credit = self.backup_credit_bytes + (byte_count / BACKUP_RATIO) as isize;
         self.backup_credit_bytes = credit.min(self.max_backup_credit_bytes);
         self.backoff.reset();

@@ -280,3 +280,14 @@ fn many_stalled_slices_blame_their_hosts_only_without_overload() {
     let all_backups = (Action::Hedge(Vec::from_iter(0..8)), Blame::Failure);
     assert_eq!(decisions, [all_backups, hedge_first(Blame::None)]);
 }
+
+#[test]
+fn new_leader_polls_its_first_large_block_after_300_ms_and_the_second_after_twice_that_one() {
+    let (mut monitor, byte_count) = (Monitor::new(MIN_TIMEOUT, 16 << 20, 0), 50 << 20);
+    let watch = monitor.start_watch(Timestamp::ZERO, byte_count, None);
+    assert_eq!(measure_timeout(Timestamp::ZERO, &watch), 300);
+    let now = Duration::from_millis(70);
+    monitor.record_execution(now, Some(watch), byte_count, false);
+    let watch = monitor.start_watch(now, byte_count, None);
+    assert_eq!(measure_timeout(now, &watch), 140);
+}
