@@ -1,0 +1,52 @@
+# The takeover from a lost zone
+
+## Problem
+
+While everything that the leader's zone sent was lost, the slowest preloaded peak block took 1,653 ms on the production layout, and 7 were late. The goal is 600 ms and 2.
+
+A second run there, with logs, took 766 ms with 3 late blocks. No log of the first exists, and none of the runs below repeated it without an earlier backlog.
+
+| ms after the block's scheduled time | event |
+|---|---|
+| about 160 | the standby's links report the zone's replicas; it asks the shards |
+| 235 | they report the zone's shards |
+| 325 | the client's report starts the election, 25 ms before the lease would |
+| 348 | the new leader has the block, and requests the runs of the lost shards |
+| 451 | the last run has arrived |
+| 638 | it is verified, on a shard whose host stole most of its time |
+| 722 | the block is committed |
+
+`benchmarks/zone_faults.sh` repeats the fault in network namespaces. It showed two further waits:
+
+- A standby's links to the shards keep the round trip of their last use. After it had led during an earlier fault, they reported dead shards only after 260 to 430 ms.
+  Its first blocks were then placed on them, and needed polls and backups.
+- A new leader assumed 10 ms for each MiB, so it polled a peak block only after 1 s. Any further delay in its first block would give about 1,650 ms, which may be the first run.
+
+## Changes
+
+| change | effect |
+|---|---|
+| A standby asks all shards and the leader as soon as a replica misses a round. A shard that stays silent while most answer counts as unreachable. | The first attempt avoids the zone's shards, whatever the links' estimates. |
+| It takes over if the leader is silent too, and a replica of every partition has just become unreachable. | The election starts with the links' report of the replicas instead of the end of the lease. |
+| A new leader polls its first block after 300 ms, and its first sample replaces the initial estimate. | The second block is polled at twice the time of the first. Before, the estimate took about 20 blocks to fall. |
+
+A shorter lease for all faults was rejected before: a healthy leader paused for 225 ms. The lost replicas show that more than one process has failed.
+The wait grows by twice the lag and not by eight times, because the hosts' stolen time alone often gives a lag of 20 to 30 ms.
+
+## Results
+
+The production layout's processes on one quiet machine with 32 cores, preloaded blocks of 300,000 every 300 ms, late messages, and two faults in each of three alternating runs. Every root was verified.
+The second build has the first two changes.
+
+| build | slowest block of each fault in ms, and the late blocks |
+|---|---|
+| `36d0cf22` | 448 (2), 590 (2), 611 (2), 634 (2), 642 (3), and 1,565 (11) in a run that already had a backlog |
+| with the changes | 354 (1), 362 (1), 447 (1), 476 (2), 576 (2), 609 (2) |
+
+## What remains
+
+- **The lost batches.** A third of the block is uploaded and verified again, beside the same work for the next block. From the election to the commit, that took 290 to 400 ms.
+  Only a second copy of every batch would avoid it; see [duplicated steps](duplicated-steps.md).
+- **The zone's return** made 2 to 7 blocks late on that machine in both builds, by up to 674 ms. Four replicas then catch up on the same 32 cores, which is the probable cause.
+  It was not measured on separate machines.
+- A zone whose replicas do not cover every partition still costs the lease.
