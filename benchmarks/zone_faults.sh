@@ -10,7 +10,8 @@
 #   none     no fault
 #   one-way  the router drops what the zone sends
 #   cut      the router drops what the zone sends and receives
-#   starve   two busy loops run on each of the leader's cores
+#   starve   two busy loops run on each of the leader's COORDINATOR_CORES
+#   both     the same for both coordinators
 #
 #   KIROA              the binary                                   target/release/kiroa
 #   CACHE              generated blocks                             OUTPUT_DIRECTORY/cache
@@ -24,7 +25,7 @@ set -euo pipefail
 kiroa=${KIROA:-target/release/kiroa}
 output_directory=${1:?usage: $0 OUTPUT_DIRECTORY FAULT...}
 shift
-[[ $(ip -o link | wc -l) == 1 || -z $(ip route) ]] || { echo "run it under 'unshare --net --mount'" >&2 && exit 2; }
+[[ -z $(ip route 2>/dev/null) ]] || { echo "run it under 'unshare --net --mount'" >&2 && exit 2; }
 transaction_count=${TRANSACTIONS:-6000} interval_ms=${INTERVAL_MS:-300} phase_blocks=${PHASE_BLOCKS:-16}
 block_count=$(((2 * $# + 1) * (phase_blocks + 4)))
 inputs=${CACHE:-$output_directory/cache}/zones-$transaction_count-$block_count
@@ -82,16 +83,17 @@ inject_fault() {
   sleep "$(awk "BEGIN { print $RANDOM % $interval_ms / 1000 }")"
   echo "$(date -u +%T.%3N) $1 coordinator-$leader" >>"$output_directory/faults.txt"
   change_rules add "$1" "$leader"
-  if [[ $1 == starve ]]; then
-    for _ in $(seq $((2 * $(taskset -c "${coordinator_cores[leader]}" nproc)))); do
-      setsid taskset -c "${coordinator_cores[leader]}" sh -c 'while :; do :; done' &
+  for index in 0 1; do
+    [[ $1 == both || ($1 == starve && $index == "$leader") ]] || continue
+    for _ in $(seq $((2 * $(taskset -c "${coordinator_cores[index]}" nproc)))); do
+      setsid taskset -c "${coordinator_cores[index]}" timeout 600 sh -c 'while :; do :; done' &
       loop_pids+=($!)
     done
-  fi
+  done
   finish_phase "$1"
   echo "$(date -u +%T.%3N) end" >>"$output_directory/faults.txt"
   change_rules del "$1" "$leader"
-  [[ $1 != starve ]] || kill "${loop_pids[@]}"
+  ((${#loop_pids[@]} == 0)) || kill "${loop_pids[@]}"
   finish_phase "after $1"
 }
 
@@ -125,4 +127,4 @@ finish_phase healthy
 for fault; do inject_fault "$fault"; done
 list_roots() { head -n $((first_height - 1)) "$1" | jq -c '[.height, .block_hash, .state_root, .receipts_root]'; }
 diff <(list_roots "$inputs/expected.jsonl") <(list_roots "$results")
-echo "$((first_height - 1)) roots equal the reference's"
+echo "$(cat "$output_directory"/logs/coordinator-* | grep -c 'election: active') epochs; $((first_height - 1)) roots equal the reference's"

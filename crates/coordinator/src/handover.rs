@@ -2,7 +2,7 @@
 //!
 //! The scheduler wakes a sleeping thread promptly even beside busy programs, so heartbeats do not
 //! show such a shortage. The leader and its standbys therefore run the same job at the same time,
-//! which is about as long as the planning of a block. Equally busy machines take equally long.
+//! which is about as long as their work for a block. Equally busy machines take equally long.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,7 +12,7 @@ use kiroa_types::{Hash, limits::MAX_BLOCK_TRANSACTIONS};
 use crate::timing::TIMING;
 
 /// A probe's job computes one hash for this many transactions of the last planned block.
-const TRANSACTIONS_PER_HASH: u32 = 2;
+const TRANSACTIONS_PER_HASH: u32 = 4;
 /// The consecutive comparisons that a standby must win. On one machine, either side wins some.
 const MIN_WIN_COUNT: u32 = 8;
 /// The exchanges of a leader on the path of a block, each of which a slower standby would lengthen.
