@@ -94,6 +94,8 @@ pub(super) struct Sender {
     compared_since: Option<Timestamp>,
     /// When an unresponsive peer for which no message waits is next probed through relays.
     next_idle_comparison_at: Timestamp,
+    /// When an unresponsive peer is next probed through a coordinator, even if messages wait.
+    next_last_resort_at: Timestamp,
     next_hedge_at: Timestamp,
     hedge_budget: HedgeBudget,
     activity: Activity,
@@ -123,6 +125,7 @@ impl Sender {
             comparison_backoff: Backoff::new(first_sequence),
             compared_since: None,
             next_idle_comparison_at: Timestamp::ZERO,
+            next_last_resort_at: Timestamp::ZERO,
             next_hedge_at: Timestamp::ZERO,
             hedge_budget: HedgeBudget::default(),
             activity: Activity::default(),
@@ -221,7 +224,7 @@ impl Sender {
         context: &mut LinkContext,
     ) {
         // Some route carries the peer's frames.
-        self.next_idle_comparison_at = now;
+        (self.next_idle_comparison_at, self.next_last_resort_at) = (now, now);
         if sequences == [PARTIAL_FRAME_SEQUENCE] {
             (self.answered_at, self.bulk_delivered_at) = (now, now);
         }

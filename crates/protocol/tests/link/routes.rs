@@ -328,6 +328,31 @@ fn idle_link_to_a_killed_peer_soon_spares_the_relays_and_still_finds_a_relayed_r
 }
 
 #[test]
+fn busy_link_to_a_killed_peer_soon_spares_the_coordinator_and_still_finds_a_route_through_it() {
+    let mut network = start_network();
+    network.endpoints[0].handle_disconnect(network.now, NODES[1]);
+    let mut send_messages = |count, is_dropped: fn(&Packet) -> bool| {
+        let previous_bytes = network.get_metric(COORDINATOR, "link_relayed_bytes");
+        for _ in 0..count {
+            network.send_message(Bytes::new());
+            network.run_until(network.now + CADENCE, |it| {
+                (!is_dropped(it)).then_some(LATENCY)
+            });
+        }
+        network.get_metric(COORDINATOR, "link_relayed_bytes") - previous_bytes
+    };
+    let relayed_bytes = [3, 30, 60].map(|count| send_messages(count, |it| it.ends.contains(&1)));
+    assert!(relayed_bytes[2] < relayed_bytes[0], "{relayed_bytes:?}");
+    send_messages(50, |it| {
+        it.ends.contains(&1) && !it.ends.contains(&COORDINATOR)
+    });
+    assert!(matches!(
+        network.endpoints[0].machine().reachability[..],
+        [(_, false), (_, true)]
+    ));
+}
+
+#[test]
 fn reset_connection_is_reported_at_once_and_withdrawn_if_a_relay_answers() {
     let mut network = start_network();
     network.endpoints[0].handle_disconnect(network.now, NODES[1]);

@@ -121,8 +121,11 @@ impl Sender {
         self.next_comparison_at = now
             + (self.comparison_backoff).compute_delay(MAX_PROBE_INTERVAL, MAX_COMPARISON_INTERVAL);
         let is_repeated = *self.compared_since.get_or_insert(now) < now;
-        let relays =
-            [false, is_repeated].map(|is_last_resort| self.choose_relay(is_last_resort, context));
+        let kinds = [
+            Some(false),
+            self.admit_last_resort(now).then_some(is_repeated),
+        ];
+        let relays = kinds.map(|is_last_resort| self.choose_relay(is_last_resort?, context));
         let bulk_route = self.get_flow(Bulk).channel.describe_oldest_payload().0;
         let routes = [bulk_route, Route::Direct].into_iter();
         self.probe_routes(now, routes.chain(relays.into_iter().flatten()), context);

@@ -125,6 +125,20 @@ impl Sender {
         is_due
     }
 
+    /// Returns whether the age of an outage permits a probe through a coordinator, and counts it.
+    /// While blocks flow, every shard has messages for every dead replica. Those links spread their
+    /// other relayed probes over the cluster, but all share the few coordinators.
+    pub(super) fn admit_last_resort(&mut self, now: Timestamp) -> bool {
+        let Some(since) = (self.unresponsive_since).filter(|_| self.is_abandoned(now, 0)) else {
+            return true;
+        };
+        let is_due = now >= self.next_last_resort_at;
+        if is_due {
+            self.next_last_resort_at = now + ((now - since) / 2).min(MAX_IDLE_COMPARISON_INTERVAL);
+        }
+        is_due
+    }
+
     pub(super) fn send_due_probes(
         &mut self,
         now: Timestamp,
