@@ -32,7 +32,7 @@ Only `threads.realtime_priority` or a higher `cpu.weight` changes that share, an
 
 ## Cost
 
-A plan of over 4 ms is followed by one job of about 30 ns a transaction on each coordinator, at most twice in 300 ms. A starved leader runs eight, which delay
+A slow plan is followed by one job of about 30 ns a transaction on each coordinator, at most twice in 300 ms. A starved leader runs eight, which delay
 the two or three blocks before the handover further.
 
 ## Not covered

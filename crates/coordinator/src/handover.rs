@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kiroa_protocol::{Backoff, HeartbeatId, LEADER_LEASE, Timestamp};
 use kiroa_types::{Hash, limits::MAX_BLOCK_TRANSACTIONS};
 
-use crate::timing::TIMING;
+use crate::{detector::SampleHistory, timing::TIMING};
 
 /// A probe's job computes one hash for this many transactions of the last planned block.
 const TRANSACTIONS_PER_HASH: u32 = 4;
@@ -65,6 +65,8 @@ struct Successor {
 #[derive(Default)]
 struct Evidence {
     hash_count: u32,
+    /// Whether each recent plan took over half of the noise floor.
+    plan_samples: SampleHistory,
     /// Since when a planning job that may have waited for a core lacks a comparison.
     suspected_since: Option<Timestamp>,
     comparison: Option<Comparison>,
@@ -109,7 +111,9 @@ impl HandoverPolicy {
         transaction_count: u32,
     ) {
         self.evidence.hash_count = transaction_count / TRANSACTIONS_PER_HASH;
-        if duration > TIMING.noise_floor / 2 {
+        let samples = &mut self.evidence.plan_samples;
+        samples.record_sample(duration > TIMING.noise_floor / 2);
+        if samples.is_slow() || duration > TIMING.noise_floor {
             self.evidence.suspected_since.get_or_insert(now);
         } else {
             self.record_promptness();
