@@ -26,7 +26,7 @@ Only `threads.realtime_priority` or a higher `cpu.weight` changes that share, an
 [The protocol](../docs/protocol.md#handover) has the rule. The reasons for its parts:
 
 - **The job grows with the block,** so small blocks, for which the leader's processor does not matter, cause no handover. A job of 6.3 ms took 43 to 81 ms beside two loops on one core.
-- **Eight wins in a row,** because on one machine either side wins some comparisons. They take 0.7 s.
+- **Eight wins in a row,** each by a factor of two, because on busy machines either side wins some comparisons. With both coordinators starved, the jobs took 16 to 76 ms, and differed by up to 2.3 times.
 - **The leader chooses the moment,** right after a commit, so that the election ends before the next block is due. It stays active until the successor's epoch deposes it, so a lost request costs nothing.
 - **The backoff** is for a leader whose own load makes it slow. Its successor would hand back.
 
@@ -38,4 +38,4 @@ the two or three blocks before the handover further.
 ## Not covered
 
 - A leader that already has a backlog starts no comparison. Only its heartbeat rounds can then replace it.
-- A leader that is less than about 2.3 times as slow, or only at times, stays. That includes most hosts that steal time.
+- A leader that is less than about 2.5 times as slow, or only at times, stays. That includes most hosts that steal time.

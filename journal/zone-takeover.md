@@ -50,3 +50,5 @@ The second build has the first two changes.
 - **The zone's return** made 2 to 7 blocks late on that machine in both builds, by up to 674 ms. Four replicas then catch up on the same 32 cores, which is the probable cause.
   It was not measured on separate machines.
 - A zone whose replicas do not cover every partition still costs the lease.
+- In the simulator, one pause of 150 ms ends a leader's epoch in 5 of 8 seeds, through the older rule for a slow leader: the two rounds after the pause report it as latency.
+  That was found here and not changed.

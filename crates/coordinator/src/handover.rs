@@ -39,8 +39,8 @@ impl ProbeSample {
     fn is_slower_than(self, other: Self) -> bool {
         let network_cost = (other.latency.saturating_sub(self.latency))
             .saturating_mul(ROUND_TRIPS_PER_BLOCK)
-            .saturating_add(TIMING.noise_floor);
-        self.job_duration.saturating_sub(network_cost) * 2 / 3 > other.job_duration
+            .saturating_add(TIMING.noise_floor / 2);
+        self.job_duration.saturating_sub(network_cost) / 2 > other.job_duration
     }
 }
 
@@ -300,7 +300,7 @@ mod tests {
 
     #[test]
     fn leader_stays_beside_a_standby_that_is_as_busy_or_distant_or_not_always_faster() {
-        assert_eq!(list_handovers(3, 0, |_| [100, 70]), [0; 0]);
+        assert_eq!(list_handovers(3, 0, |_| [100, 50]), [0; 0]);
         assert_eq!(list_handovers(25, 0, |_| [60, 10]), [0; 0]);
         let get_durations = |index| [30, if index % 8 == 0 { 30 } else { 10 }];
         assert_eq!(list_handovers(3, 0, get_durations), [0; 0]);

@@ -221,13 +221,14 @@ impl UsualTime {
         }
     }
 
-    /// A lower first sample replaces the initial value, which would else outlast 20 blocks.
+    /// A lower first sample replaces the initial value, which would else outlast 20 blocks. The time
+    /// of a small block is mostly fixed cost, and does not predict that of a large one.
     fn record_sample(&mut self, duration: Duration, byte_count: usize) {
         let sample = duration.div_f64(count_mebibytes(byte_count));
-        if !self.is_measured && !sample.is_zero() {
+        if !self.is_measured && !sample.is_zero() && byte_count > BLOCK_OVERHEAD_BYTES {
             self.estimator = LatencyEstimator::new(sample.min(self.estimator.mean()));
-            self.is_measured = true;
         }
+        self.is_measured |= !sample.is_zero();
         self.estimator.record_sample(sample);
     }
 }

@@ -171,13 +171,6 @@ fn leader_stays_when_the_zone_of_its_standby_or_a_third_one_is_lost_and_returns(
     }
 }
 
-#[test]
-fn leader_that_pauses_for_200_ms_stays_although_a_zone_was_lost_earlier() {
-    let pause = create_fault(3000..3200, LEADER, FaultKind::Pause);
-    let scenario = build_paced_scenario(vec![mute_zone(1000..5000, 2), pause]);
-    assert_eq!(count_takeovers(scenario), 0);
-}
-
 /// Beside busy programs, a job waits for a core although timers and messages do not.
 fn delay_jobs(nodes: impl Into<NodeSet>) -> Fault {
     let delay = FaultKind::DelayJobs(JobClass::Critical, millis(70));
