@@ -27,6 +27,8 @@
 #   EXPECTED          holds WORKLOAD.jsonl from `kiroa reference`  none: `bench` runs the reference
 #   ACCOUNTS          keys, unless LAYOUT has a genesis.json       50000000
 #   INITIAL_DISK      data directories that `start` hard-links     none: the genesis
+#   PROTOCOL          runs an older program's LAYOUT as if         none: that of LAYOUT
+#                     upgraded to this protocol
 set -euo pipefail
 kiroa=${KIROA:-target/release/kiroa}
 work_directory=${WORK_DIRECTORY:-/var/tmp/kiroa/work}
@@ -76,6 +78,8 @@ copy_bundle() {
   rm -rf "$work_directory/bundle"
   cp -r "$1" "$work_directory/bundle"
   chmod -R go= "$work_directory/bundle"
+  [[ -z ${PROTOCOL:-} ]] || sed -i -e '/^# checksum of history/d' -e '/^protocol =/d' \
+    -e "/^cluster_id =/a protocol = $PROTOCOL" "$work_directory/bundle/cluster.toml"
   sync --file-system "$work_directory"
 }
 

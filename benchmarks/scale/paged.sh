@@ -7,6 +7,8 @@
 #   paged.sh init LAYOUT [FLAG...]    once; then copy LAYOUT to every machine
 #   paged.sh genesis LAYOUT HOST      on every machine: writes the segment files, once for all rows
 #   paged.sh run LAYOUT HOST ROW      on every machine; the nodes keep running
+#   paged.sh sustained LAYOUT HOST    on every machine: 400 blocks of sustained load that fill the
+#                                     caches, 300 on schedule, and 300 without a zone
 #   paged.sh prepare LAYOUT HOST      on the client and the feeders: signs the blocks of `target`
 #   paged.sh target LAYOUT HOST       on every machine: sustained and then peak load, with faults. It
 #                                     consumes the genesis, since two copies exceed a disk of 32 GiB
@@ -17,13 +19,18 @@
 # With 16 partitions and 16 shards, `expect` takes 33 minutes on 32 cores; five-billion/ has its result,
 # which can be copied into LAYOUT instead.
 #
-# `target` needs LAYOUT/feeders.txt, LAYOUT/zones.txt, and LAYOUT/expected/target/drifting.jsonl from
+# `target` needs LAYOUT/feeders.txt. It and `sustained` need LAYOUT/zones.txt, and
+# LAYOUT/expected/STEP/drifting.jsonl. Without that file, `sustained` verifies nothing; compare
+# `state_root` in its last report with another program's. These chains take about 3 hours of CPU:
 #
 #   cargo run --release --example predict_roots -- --accounts 5000000000 --signers 50000000 \
-#     drifting,3000x60000 drifting,3000x60000,200x300000
+#     drifting,1000x60000 drifting,3000x60000 drifting,3000x60000,200x300000
 #
-# After a tenth of the sustained load, a replica loses its disk. After seven tenths, the zone of the first
-# coordinator, which that replica is not in, falls silent for good.
+# To compare two programs on one genesis, run `init` and `genesis` without PROTOCOL, `init` with the
+# older one. Then give each run its KIROA, PROTOCOL and OUTPUT_DIRECTORY.
+#
+# In `target`, after a tenth of the sustained load, a replica loses its disk. After seven tenths, the zone
+# of the first coordinator, which that replica is not in, falls silent for good.
 #
 # The rows are base, payday, peak and long. Besides the variables of run.sh:
 #
@@ -161,22 +168,46 @@ prepare_blocks() {
   done
 }
 
-# Runs beside the sustained load. A paused node is silent, as one in a zone that is cut off.
+get_lost_zone() {
+  sed -n "s/^$(head -1 "$layout/coordinators.txt")@//p" "$layout/zones.txt"
+}
+
+# If the host $1 is in the lost zone, pauses its nodes after $2 s, and records a fault of $3 s.
+# A paused node is silent, as one in a zone that is cut off.
+lose_zone() {
+  grep -qxF "$1@$(get_lost_zone)" "$layout/zones.txt" || return 0
+  sleep "$2"
+  echo "$EPOCHREALTIME $3 zone" >>"$OUTPUT_DIRECTORY/faults.txt"
+  "$scripts/hosts.sh" signal STOP
+  sleep $(($3 / 3))
+  "$scripts/hosts.sh" signal KILL
+}
+
+# Runs beside the sustained load of `target`.
 inject_faults() {
-  local lost_zone disk_host duration=$((${SUSTAINED:-3000} / 5))
-  lost_zone=$(sed -n "s/^$(head -1 "$layout/coordinators.txt")@//p" "$layout/zones.txt")
-  disk_host=$(grep -v "@$lost_zone$" "$layout/zones.txt" | cut -d@ -f1 | grep -xFf "$layout/state.txt" | sed -n 1p)
+  local disk_host duration=$((${SUSTAINED:-3000} / 5))
+  disk_host=$(grep -v "@$(get_lost_zone)$" "$layout/zones.txt" | cut -d@ -f1 | grep -xFf "$layout/state.txt" | sed -n 1p)
   if [[ $1 == "$disk_host" ]]; then
     sleep $((duration / 10))
     echo "$EPOCHREALTIME $((duration * 6 / 10)) disk" >>"$OUTPUT_DIRECTORY/faults.txt"
     "$scripts/hosts.sh" empty-disk
-  elif grep -qxF "$1@$lost_zone" "$layout/zones.txt"; then
-    sleep $((duration * 7 / 10))
-    echo "$EPOCHREALTIME $((duration * 3 / 10)) zone" >>"$OUTPUT_DIRECTORY/faults.txt"
-    "$scripts/hosts.sh" signal STOP
-    sleep $((duration / 10))
-    "$scripts/hosts.sh" signal KILL
   fi
+  lose_zone "$1" $((duration * 7 / 10)) $((duration * 3 / 10))
+}
+
+# The client submits every block. Feeders would start their schedule when the first has committed,
+# which adds a constant error to every latency.
+run_sustained() {
+  check_genesis "$1"
+  local block_flags=(drifting --transactions $((60000 * partition_count / 16))) verification=(--no-verify)
+  local paced_flags=(--blocks 300 --interval 200ms --warmup-blocks 3)
+  [[ ! -d $layout/expected/sustained ]] || verification=(--expected "$layout/expected/sustained/drifting.jsonl")
+  export KEEP_RUNNING=1 UP_FLAGS=$late_flags
+  INITIAL_DISK=$initial_disk BREAKDOWN='' \
+    "$scripts/run.sh" "$layout" "$1" warmup "${block_flags[@]}" --blocks 400 --max-pending 8 --no-verify
+  CONTINUE=1 "$scripts/run.sh" "$layout" "$1" all-zones "${block_flags[@]}" "${paced_flags[@]}" --no-verify
+  CONTINUE=1 BREAKDOWN='' FAULT_COMMAND="$0 lose-zone $layout $1 8 52 &" \
+    "$scripts/run.sh" "$layout" "$1" two-zones "${block_flags[@]}" "${paced_flags[@]}" "${verification[@]}"
 }
 
 run_target() {
@@ -200,6 +231,8 @@ init)
 genesis) write_segments "$3" ;;
 run) run_row "$3" "$4" ;;
 prepare) prepare_blocks "$3" ;;
+sustained) run_sustained "$3" ;;
+lose-zone) lose_zone "${@:3}" ;;
 target) run_target "$3" ;;
 faults) inject_faults "$3" ;;
 stop) run_nodes signal KILL && run_nodes stop ;;
