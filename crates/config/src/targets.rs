@@ -22,7 +22,8 @@ pub struct TargetTable {
     /// The index of each leaving replica that was moved, with that of its successor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moves: Vec<[u16; 2]>,
-    /// As [`PartitionTarget::removal_revisions`]. A program of protocol 6 would refuse the key.
+    /// The index of each leaving replica, with the revision that has removed it. A program of
+    /// protocol 6 would refuse the key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removals: Vec<(u16, u64)>,
 }
@@ -57,11 +58,13 @@ impl ClusterConfig {
                 self.zones.get_zone(host).unwrap_or(host).to_owned(),
             ))
         };
+        // A removal under protocol 6 has no entry, and may be as late as this revision (P3).
+        let upper_bounds = table.leaving.iter().map(|&it| (it, self.revision));
         PartitionTarget {
             set: VoterSet::new(table.replicas.iter().copied()),
             spares: table.spares.clone(),
             leaving: table.leaving.clone(),
-            removal_revisions: table.removals.iter().copied().collect(),
+            removal_revisions: upper_bounds.chain(table.removals.clone()).collect(),
             zones: indexes.filter_map(locate_replica).collect(),
             is_recovered: self.get_recovered_history_id().is_some(),
         }

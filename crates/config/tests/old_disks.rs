@@ -43,6 +43,12 @@ fn set_replica_count(directory: &TempDir, replica_count: u16) -> u64 {
     })
 }
 
+fn set_protocol_version(directory: &TempDir, protocol_version: u16) {
+    let mut config = Cluster::open(directory.path()).unwrap().config;
+    config.protocol_version = protocol_version;
+    fs::write(directory.path().join("cluster.toml"), config.to_toml()).unwrap();
+}
+
 /// Publishes a recovery whose first record has replica 0 as its sole voter.
 fn start_recovered_history(editor: &mut ClusterEditor) {
     editor.start_history(editor.config().history_id.derive_child([1; 16]), 0);
@@ -69,9 +75,7 @@ fn has_quorum(directory: &TempDir, record: &MembershipRecord, empty_replicas: &[
 /// Returns a cluster whose replicas 1 and 2 are leaving, and whose replicas 3 and 4 are new.
 fn create_cancelled_decrease(protocol_version: u16) -> TempDir {
     let directory = create_cluster(1);
-    let mut config = Cluster::open(directory.path()).unwrap().config;
-    config.protocol_version = protocol_version;
-    fs::write(directory.path().join("cluster.toml"), config.to_toml()).unwrap();
+    set_protocol_version(&directory, protocol_version);
     set_replica_count(&directory, 3);
     apply_change(&directory, ClusterEditor::complete_replica_change);
     set_replica_count(&directory, 1);
@@ -83,58 +87,61 @@ fn create_cancelled_decrease(protocol_version: u16) -> TempDir {
 
 #[test]
 fn p3_old_disk_has_no_quorum_after_a_cancelled_decrease() {
-    let (directory, record) = (create_cancelled_decrease(7), create_sole_voter_record());
-    assert!(!has_quorum(&directory, &record, &[3, 4]));
-    assert!(has_quorum(&directory, &record, &[1, 2, 3, 4]));
+    for protocol_version in [6, 7] {
+        let directory = create_cancelled_decrease(protocol_version);
+        let record = create_sole_voter_record();
+        assert!(!has_quorum(&directory, &record, &[3]));
+        assert!(!has_quorum(&directory, &record, &[3, 4]));
+        assert!(has_quorum(&directory, &record, &[1, 2, 3, 4]));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: protocol 6 awaits no leaving replica")]
-fn p3_old_disk_has_no_quorum_after_a_cancelled_decrease_under_protocol_6() {
-    let (directory, record) = (create_cancelled_decrease(6), create_sole_voter_record());
-    assert!(!has_quorum(&directory, &record, &[3]));
-    assert!(
-        !has_quorum(&directory, &record, &[3, 4]),
-        "known issue: protocol 6 awaits no leaving replica"
-    );
+fn p3_old_disk_has_no_quorum_after_a_move_or_removal_during_an_increase() {
+    for (protocol_version, is_moved) in [(6, true), (6, false), (7, true), (7, false)] {
+        let (directory, mut record) = (create_cluster(1), create_sole_voter_record());
+        set_protocol_version(&directory, protocol_version);
+        set_replica_count(&directory, 3);
+        // Replicas 0 and 2 have committed the later blocks. Replica 1 has not received any.
+        assert!(!has_quorum(&directory, &record, &[1]));
+        let revision = apply_change(&directory, |editor| {
+            let node: NodeId = "state-0-2".parse().unwrap();
+            if is_moved {
+                editor.move_node(node, Some("d"), None).unwrap();
+            } else {
+                editor.add_spare(0, Some("d"), None).unwrap();
+                editor.remove_node(node).unwrap();
+            }
+        });
+        assert!(!has_quorum(&directory, &record, &[1, 3]));
+        assert!(has_quorum(&directory, &record, &[1, 2, 3]));
+        // Replica 2 may exit once this record is durable.
+        record.config_revision = revision;
+        assert!(has_quorum(&directory, &record, &[1, 3]));
+        // Only protocol 7 tells a later revision from that of the removal.
+        apply_change(&directory, |_| {});
+        let is_removal_stored = protocol_version == 7;
+        assert_eq!(has_quorum(&directory, &record, &[1, 3]), is_removal_stored);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a moved replica is not awaited")]
-fn p3_old_disk_has_no_quorum_after_a_move_during_an_increase() {
-    let (directory, record) = (create_cluster(1), create_sole_voter_record());
-    set_replica_count(&directory, 3);
-    // Replicas 0 and 2 have committed the later blocks. Replica 1 has not received any.
-    assert!(!has_quorum(&directory, &record, &[1]));
-    apply_change(&directory, |editor| {
-        let node: NodeId = "state-0-2".parse().unwrap();
-        editor.move_node(node, Some("d"), None).unwrap();
-    });
-    assert!(
-        !has_quorum(&directory, &record, &[1, 3]),
-        "known issue: a moved replica is not awaited"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: the survivor of a recovery is exempt until `wait`")]
 fn p3_old_disk_has_no_quorum_between_a_recovery_and_the_completion_of_the_change() {
-    let record = create_sole_voter_record();
-    let completed_directory = create_cluster(3);
-    apply_change(&completed_directory, start_recovered_history);
-    apply_change(&completed_directory, ClusterEditor::complete_replica_change);
-    assert!(!has_quorum(&completed_directory, &record, &[]));
-
-    let directory = create_cluster(3);
-    apply_change(&directory, start_recovered_history);
-    assert!(
-        !has_quorum(&directory, &record, &[]),
-        "known issue: the survivor of a recovery is exempt until `wait`"
-    );
+    let (directory, installed_record) = (create_cluster(3), create_sole_voter_record());
+    let record = MembershipRecord {
+        config_revision: apply_change(&directory, start_recovered_history),
+        learners: [1, 2].into(),
+        ..create_sole_voter_record()
+    };
+    // The first election cannot tell the survivor from a copy that precedes it.
+    assert!(has_quorum(&directory, &installed_record, &[]));
+    assert!(!has_quorum(&directory, &record, &[]));
+    assert!(has_quorum(&directory, &record, &[1, 2]));
+    apply_change(&directory, ClusterEditor::complete_replica_change);
+    assert!(!has_quorum(&directory, &installed_record, &[]));
 }
 
 #[test]
-#[should_panic(expected = "known issue: learners of an increase count as lost in the recovery")]
 fn p3_old_disk_from_during_an_increase_has_no_quorum_in_a_recovered_history() {
     let has_quorum_during_increase = |directory: TempDir| {
         let record = MembershipRecord {
@@ -148,8 +155,5 @@ fn p3_old_disk_from_during_an_increase_has_no_quorum_in_a_recovered_history() {
 
     let directory = create_cluster(1);
     apply_change(&directory, start_recovered_history);
-    assert!(
-        !has_quorum_during_increase(directory),
-        "known issue: learners of an increase count as lost in the recovery"
-    );
+    assert!(!has_quorum_during_increase(directory));
 }

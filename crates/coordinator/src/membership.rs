@@ -190,6 +190,14 @@ impl Reconciler {
         if current.set == target.set && target.set.voters.iter().all(is_verified) {
             members.retain(|index, _| target.set.voters.contains(index));
         }
+        // While the tolerance rises, a restart awaits every member, and this one's host may be lost.
+        if current.set.tolerance < target.set.tolerance {
+            members.retain(|&index, &mut readiness| {
+                readiness > Readiness::Silent
+                    || current.is_voter(index)
+                    || !target.leaving.contains(&index)
+            });
+        }
         // A voter whose `min_tolerance` exceeds its set's could form no quorum after a restart.
         let needs_higher_tolerance = |&index: &u16| {
             let replica = partition.find_replica(index);

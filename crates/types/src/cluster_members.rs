@@ -14,7 +14,7 @@ pub struct PartitionTarget {
     pub spares: BTreeSet<u16>,
     /// Indexes of the replicas that the operator has removed, and that a record may still need.
     pub leaving: BTreeSet<u16>,
-    /// For each of `leaving` that a decrease has removed, the revision of `cluster.toml` that did so.
+    /// For each of `leaving`, an upper bound on the revision of `cluster.toml` that has removed it.
     pub removal_revisions: BTreeMap<u16, u64>,
     /// The zone of each replica, or its host in a cluster without zones.
     pub zones: BTreeMap<u16, String>,

@@ -122,17 +122,15 @@ impl PartitionTarget {
         let is_latest = record
             .classify_quorum(self.set.tolerance, &get_answer)
             .is_some()
-            || self.is_reduced_by_recovery(record)
+            || self.is_installed_by_recovery(record)
             || self.list_possible_voters(record).all(has_answered);
         is_latest.then_some(basis)
     }
 
-    /// Returns whether `record` may have its low tolerance because a recovery has given up replicas,
-    /// which need never answer. Only the first records of a history have revision 0, and the next
-    /// one has those replicas as learners.
-    fn is_reduced_by_recovery(&self, record: &MembershipRecord) -> bool {
-        self.is_recovered
-            && (record.config_revision == 0 || record.list_members().len() >= self.set.voters.len())
+    /// Returns whether a recovery has installed `record`, possibly without replicas that never answer
+    /// again. Its first leader replaces it at once, before any of those can vote.
+    fn is_installed_by_recovery(&self, record: &MembershipRecord) -> bool {
+        self.is_recovered && record.config_revision == 0
     }
 
     /// Lists the replicas that may vote in `record` or a later one. A leaving replica exits for good
@@ -278,7 +276,7 @@ mod tests {
     }
 
     #[test]
-    fn survivor_of_a_recovery_needs_no_lost_replica_but_those_of_a_later_increase() {
+    fn p3_survivor_of_a_recovery_needs_the_lost_replicas_after_its_first_election() {
         let mut target = PartitionTarget::new(0..3);
         target.is_recovered = true;
         let mut record = MembershipRecord::new(1, 0, VoterSet::new([0]));
@@ -286,6 +284,8 @@ mod tests {
         record.config_revision = 1;
         assert!(!has_quorum(&target, &record, "u--"));
         record.learners = [1, 2].into();
-        assert!(has_quorum(&target, &record, "u--"));
+        assert!(!has_quorum(&target, &record, "u--"));
+        assert!(has_quorum(&target, &record, "uee"));
+        assert!(has_quorum(&target, &record, "v--"));
     }
 }

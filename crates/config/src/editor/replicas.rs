@@ -42,6 +42,17 @@ impl ClusterEditor {
         Ok(replica)
     }
 
+    /// Moves `replica` to the leaving replicas of `partition`, as of the next revision.
+    fn mark_leaving(&mut self, partition: u16, replica: u16) {
+        let config = &mut self.cluster.config;
+        let table = &mut config.targets[usize::from(partition)];
+        table.replicas.remove(&replica);
+        table.spares.remove(&replica);
+        if table.leaving.insert(replica) && config.protocol_version >= REMOVALS_PROTOCOL_VERSION {
+            table.removals.push((replica, config.revision + 1));
+        }
+    }
+
     /// Gives each partition `replica_count` replicas. New ones are spread over `hosts` and their zones, and those on
     /// other hosts leave first. Without `hosts`, it takes those of the state nodes if they suffice,
     /// and otherwise all hosts of the cluster.
@@ -147,11 +158,11 @@ impl ClusterEditor {
         replica_count: usize,
         hosts: &[String],
     ) -> Result<(), ConfigError> {
-        let (config, index) = (&mut self.cluster.config, usize::from(partition));
-        let table = &mut config.targets[index];
-        let get_host = |replica| &config.nodes[&NodeId::State { partition, replica }].host;
-        let get_zone = |replica| config.zones.get_zone(get_host(replica));
-        while table.replicas.len() > replica_count {
+        let index = usize::from(partition);
+        while self.cluster.config.targets[index].replicas.len() > replica_count {
+            let (config, table) = (&self.cluster.config, &self.cluster.config.targets[index]);
+            let get_host = |replica| &config.nodes[&NodeId::State { partition, replica }].host;
+            let get_zone = |replica| config.zones.get_zone(get_host(replica));
             let compute_rank = |&replica: &u16| {
                 let neighbors = table
                     .replicas
@@ -167,13 +178,10 @@ impl ClusterEditor {
             let replica = replicas
                 .max_by_key(compute_rank)
                 .expect("`replica_count` is positive");
-            table.replicas.remove(&replica);
-            table.leaving.insert(replica);
-            if config.protocol_version >= REMOVALS_PROTOCOL_VERSION {
-                table.removals.push((replica, config.revision + 1));
-            }
+            self.mark_leaving(partition, replica);
         }
-        let kept_count = table.replicas.len();
+        let config = &self.cluster.config;
+        let kept_count = config.targets[index].replicas.len();
         let candidates = Vec::from_iter(hosts.iter().map(String::as_str));
         let mut all_hosts = config.list_hosts();
         all_hosts.extend(&candidates);
@@ -243,9 +251,7 @@ impl ClusterEditor {
             table.spares.remove(&spare);
             table.replicas.insert(spare);
         }
-        table.replicas.remove(&replica);
-        table.spares.remove(&replica);
-        table.leaving.insert(replica);
+        self.mark_leaving(partition, replica);
         Ok(())
     }
 
@@ -279,10 +285,8 @@ impl ClusterEditor {
                 )),
             };
         }
-        let table = &mut self.cluster.config.targets[index];
-        let is_spare = table.spares.remove(&replica);
-        table.replicas.remove(&replica);
-        table.leaving.insert(replica);
+        let is_spare = config.targets[index].spares.contains(&replica);
+        self.mark_leaving(partition, replica);
         let successor = self.create_replica(partition, host, port)?;
         let table = &mut self.cluster.config.targets[index];
         table.moves.push([replica, successor]);

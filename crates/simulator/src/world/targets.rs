@@ -178,6 +178,7 @@ impl World<'_> {
         target.set.voters.remove(&replica);
         target.set.voters.insert(successor);
         target.leaving.insert(replica);
+        (target.removal_revisions).insert(replica, self.revisions.len() as u64);
         self.checker.coverage.count_event("move.replica");
         self.publish_targets(next, stale_nodes, end);
     }

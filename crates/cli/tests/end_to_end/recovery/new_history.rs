@@ -185,12 +185,7 @@ fn recovery_is_repeated_after_the_only_source_of_a_partition_has_lost_its_disk()
 #[test]
 fn sole_survivor_continues_and_its_copy_cannot_elect_after_the_partition_has_grown_p3() {
     let [survivor, lost_nodes @ ..] = REPLICAS;
-    let mut fixture = Fixture::start("dense", REPLICATED);
-    fixture.submit_prefix(4);
-    fixture.wait_for_logged_header(survivor, 4);
-    fixture.supervisor.kill_nodes(lost_nodes).unwrap();
-    fixture.recover_cluster("");
-    fixture.submit_prefix(6);
+    let mut fixture = recover_with_sole_survivor();
     let copy = fixture.stop_and_read_files(survivor);
     fixture.supervisor.start_node(survivor).unwrap();
     for node in lost_nodes {
@@ -205,6 +200,50 @@ fn sole_survivor_continues_and_its_copy_cannot_elect_after_the_partition_has_gro
     fixture.wait_for_refusal("has no quorum");
     fixture.supervisor.start_nodes(lost_nodes).unwrap();
     fixture.assert_height(8);
+}
+
+/// Returns a cluster that has recovered with `state-0-0` alone, and has committed height 6.
+fn recover_with_sole_survivor() -> Fixture {
+    let [survivor, lost_nodes @ ..] = REPLICAS;
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    fixture.wait_for_logged_header(survivor, 4);
+    fixture.supervisor.kill_nodes(lost_nodes).unwrap();
+    fixture.recover_cluster("");
+    fixture.submit_prefix(6);
+    fixture
+}
+
+#[test]
+fn p3_copy_of_a_sole_survivor_cannot_elect_before_the_change_is_complete() {
+    let [survivor, lost_nodes @ ..] = REPLICAS;
+    let mut fixture = recover_with_sole_survivor();
+    let copy = fixture.stop_and_read_files(survivor);
+    fixture.supervisor.start_node(survivor).unwrap();
+    for node in lost_nodes {
+        fixture.restart_with_files(node, &Files::new());
+    }
+    fixture.wait_until_healthy();
+    fixture.supervisor.kill_node(survivor).unwrap();
+    fixture.submit_prefix(8);
+    assert_eq!(fixture.read_config().min_tolerance, 0);
+    fixture.stop_and_replace_files(survivor, &copy);
+    fixture.restart_without_nodes(&lost_nodes);
+    fixture.wait_for_refusal("state-0-0 has restarted and is not verified, state-0-1 does not");
+    fixture.supervisor.start_nodes(lost_nodes).unwrap();
+    fixture.assert_height(8);
+}
+
+#[test]
+fn restarted_sole_survivor_continues_after_a_decrease_or_another_recovery() {
+    for command in ["cluster set-replicas 1", "recover --yes"] {
+        let mut fixture = recover_with_sole_survivor();
+        fixture.restart_without_nodes(&REPLICAS[1..]);
+        fixture.wait_for_refusal("state-0-0 has restarted and is not verified");
+        run_successfully(&mut fixture.create_command(command));
+        fixture.assert_height(6);
+        fixture.submit_prefix(8);
+    }
 }
 
 #[test]

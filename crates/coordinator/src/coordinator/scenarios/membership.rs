@@ -436,6 +436,21 @@ fn decrease_of_the_tolerance_waits_for_the_min_tolerance_of_the_remaining_voter(
 }
 
 #[test]
+fn sole_voter_restarts_during_an_increase_without_a_silent_learner_that_was_moved() {
+    let mut fixture = start_leader("v");
+    fixture.set_target(&[0, 1, 2]);
+    fixture.run_milliseconds(2100);
+    assert_eq!(fixture.list_learners(), [1, 2]);
+    fixture.set_target(&[0, 1, 3]);
+    fixture.run_milliseconds(100);
+    assert_eq!(fixture.list_learners(), [1, 3]);
+    fixture.start_replicas("ue.e");
+    fixture.restart_coordinator();
+    fixture.run_milliseconds(500);
+    assert!(fixture.is_active());
+}
+
+#[test]
 fn learner_gets_outputs_only_once_it_has_a_state() {
     let mut fixture = start_leader("v");
     fixture.lagging.insert(1);
