@@ -3,7 +3,9 @@
 import shutil
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from functools import partial
 
 import grpc
@@ -11,6 +13,7 @@ import pytest
 from support import PROGRAM, REPOSITORY, TIMEOUT_SECONDS, run_command, wait_for_changes, wait_until
 
 import kiroa
+from kiroa._cluster import _RELOAD_INTERVAL_SECONDS
 from kiroa.v1.kiroa_pb2 import GetStatusRequest, StreamResultsRequest
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
@@ -235,15 +238,28 @@ def test_running_client_fails_once_it_has_the_bundle_of_another_cluster(
         assert_other_history(next, feed)
 
 
-def test_client_refuses_a_leader_from_before_an_increase_of_the_tolerance(start_cluster, dense):
+@pytest.mark.parametrize("is_leader_cached", [False, True])
+def test_client_refuses_a_leader_from_before_an_increase_of_the_tolerance(
+    start_cluster, dense, is_leader_cached
+):
     """Only the copy gets the increase, so the nodes are like those of a restored host."""
     cluster = start_cluster(layout="--shards 1 --partitions 1 --replicas 1")
     bundle = cluster.copy_client_directory("bundle")
-    path = bundle / "cluster.toml"
+    path, new_path = bundle / "cluster.toml", bundle / "new.toml"
     lines = [it for it in path.read_text().splitlines() if not it.startswith(("#", "revision"))]
     text = "\n".join(["revision = 2", *lines])
-    path.write_text(text.replace("min_tolerance = 0", "min_tolerance = 1"))
+    new_path.write_text(text.replace("min_tolerance = 0", "min_tolerance = 1"))
     with kiroa.Client(bundle, timeout=1) as client:
+
+        def is_ready():
+            with suppress(kiroa.KiroaError):
+                return client.wait_until_ready() is not None
+            return False
+
+        if is_leader_cached:
+            wait_until("the client has found the leader", is_ready)
+        new_path.replace(path)
+        time.sleep(_RELOAD_INTERVAL_SECONDS)
 
         def is_cause_named():
             with pytest.raises(kiroa.KiroaError) as failure:

@@ -6,25 +6,41 @@ use tonic::{
     Request, Status, codegen::http::HeaderMap, metadata::AsciiMetadataValue, service::Interceptor,
 };
 
+use crate::{TOLERANCE_HEADER, ToleranceBound};
+
 /// The request header that holds a [`HistoryId`] in hex.
 pub const HISTORY_HEADER: &str = "kiroa-history-id";
 
 /// Adds [`HISTORY_HEADER`] to every request of a generated client.
 #[derive(Clone, Debug)]
-pub struct HistoryInterceptor(AsciiMetadataValue);
+pub struct HistoryInterceptor {
+    history_id: AsciiMetadataValue,
+    tolerance_bound: Option<ToleranceBound>,
+}
 
 impl HistoryInterceptor {
     /// Returns the interceptor of a caller that follows `history_id`.
     pub fn new(history_id: HistoryId) -> Self {
-        Self(history_id.to_string().parse().expect("hex is ASCII"))
+        Self {
+            history_id: history_id.to_string().parse().expect("hex is ASCII"),
+            tolerance_bound: None,
+        }
+    }
+
+    /// Also adds [`TOLERANCE_HEADER`], which only coordinators read.
+    pub fn with_tolerance_bound(mut self, bound: ToleranceBound) -> Self {
+        self.tolerance_bound = Some(bound);
+        self
     }
 }
 
 impl Interceptor for HistoryInterceptor {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        request
-            .metadata_mut()
-            .insert(HISTORY_HEADER, self.0.clone());
+        let metadata = request.metadata_mut();
+        metadata.insert(HISTORY_HEADER, self.history_id.clone());
+        if let Some(bound) = self.tolerance_bound {
+            metadata.insert(TOLERANCE_HEADER, bound.format_header());
+        }
         Ok(request)
     }
 }

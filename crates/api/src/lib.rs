@@ -9,11 +9,13 @@ mod convert;
 mod diagnostics;
 mod error;
 mod history;
+mod tolerance;
 
 pub use convert::{parse_hash, parse_required};
 pub use diagnostics::{format_stage, parse_stage};
 pub use error::{ERROR_TRAILER, RETRYABLE_TRAILER, decode_status, encode_status};
 pub use history::{HISTORY_HEADER, HistoryInterceptor, check_history_header};
+pub use tolerance::{TOLERANCE_HEADER, ToleranceBound};
 
 /// The code generated from `proto/kiroa/v1/kiroa.proto`.
 #[allow(missing_docs, reason = "self-explanatory fields have no comment")]

@@ -11,7 +11,7 @@ use std::{
 };
 
 use hyper_util::rt::TokioIo;
-use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, HistoryInterceptor};
+use kiroa_api::{HTTP2_FRAME_BYTES, HTTP2_WINDOW_BYTES, HistoryInterceptor, ToleranceBound};
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Identity, NodeAddress};
 use kiroa_protocol::LatencyEstimator;
 use kiroa_types::{Block, Hash, Header, HistoryId, NodeId, PartitionId, Topology};
@@ -330,10 +330,19 @@ impl Client {
     ) -> Result<HistoryChannel, ClientError> {
         self.check_history()?;
         let channel = self.get_cached_channel(node, connection)?;
-        Ok(HistoryChannel::new(
-            channel,
-            self.shared.interceptor.clone(),
-        ))
+        let mut interceptor = self.shared.interceptor.clone();
+        if matches!(node, NodeId::Coordinator(_)) {
+            interceptor = interceptor.with_tolerance_bound(self.get_tolerance_bound());
+        }
+        Ok(HistoryChannel::new(channel, interceptor))
+    }
+
+    pub(crate) fn get_tolerance_bound(&self) -> ToleranceBound {
+        let config = &self.shared.directory.get_revision().cluster.config;
+        ToleranceBound {
+            revision: config.revision,
+            min_tolerance: config.min_tolerance,
+        }
     }
 
     fn get_cached_channel(

@@ -79,26 +79,10 @@ impl Client {
         Ok(CoordinatorClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
-    /// Refuses the `status` of a leader whose record precedes an increase of the tolerance that is
-    /// complete in this client's `cluster.toml`. A host that was restored together with its own
-    /// `cluster.toml` cannot detect that itself (P3).
+    /// Refuses the `status` of a restored host whose release ignores this client's tolerance bound.
     fn check_records(&self, status: ClusterStatus) -> Result<ClusterStatus, ClientError> {
-        let config = &self.shared.directory.get_revision().cluster.config;
-        let outdated_index = status.partitions.iter().position(|it| {
-            it.record.config_revision < config.revision
-                && it.record.set.tolerance < config.min_tolerance
-        });
-        match outdated_index.filter(|_| status.is_active) {
-            None => Ok(status),
-            Some(index) => Err(ApiError::PartitionUnavailable {
-                partition: index as u16,
-                detail: format!(
-                    "its leader has the replicas from before revision {} of cluster.toml, as after the restore of a whole host; copy the current bundles to every host",
-                    config.revision
-                ),
-            }
-            .into()),
-        }
+        self.get_tolerance_bound().check_records(&status)?;
+        Ok(status)
     }
 
     /// Polls coordinator `index` once and updates `lost`. If it is a standby whose leader is lost,

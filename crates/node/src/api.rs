@@ -17,6 +17,7 @@ mod sequencer;
 mod server;
 mod shard;
 mod state;
+mod tolerance_guard;
 mod upload;
 
 use std::{sync::Arc, time::Duration};

@@ -4,7 +4,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering},
     },
     thread,
     time::Duration,
@@ -82,6 +82,7 @@ pub(crate) struct ProcessMetrics {
     pending_rules: Mutex<Option<Rules>>,
     config_digest: AtomicU64,
     protocol_version: AtomicU64,
+    min_tolerance: AtomicU16,
     has_incomplete_replica_change: AtomicBool,
     /// The settings that the node started with.
     tuning: String,
@@ -106,6 +107,7 @@ impl ProcessMetrics {
             pending_rules: Mutex::default(),
             config_digest: 0.into(),
             protocol_version: 0.into(),
+            min_tolerance: 0.into(),
             has_incomplete_replica_change: false.into(),
             tuning,
             has_reload_failure: false.into(),
@@ -125,6 +127,16 @@ impl ProcessMetrics {
         self.protocol_version
             .store(config.protocol_version.into(), Ordering::Relaxed);
         self.config_digest.store(digest, Ordering::Relaxed);
+        self.min_tolerance
+            .store(config.min_tolerance, Ordering::Relaxed);
+    }
+
+    /// Returns the bound of the loaded `cluster.toml`.
+    pub(crate) fn get_tolerance_bound(&self) -> kiroa_api::ToleranceBound {
+        kiroa_api::ToleranceBound {
+            revision: self.revision.load(Ordering::Acquire),
+            min_tolerance: self.min_tolerance.load(Ordering::Relaxed),
+        }
     }
 
     /// Records the schedule that the node will restart with. Call it before [`Self::replace_revision`].

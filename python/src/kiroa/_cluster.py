@@ -4,6 +4,7 @@ import ssl
 import threading
 import time
 import tomllib
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -220,6 +221,7 @@ class Route:
     pem_files: tuple[bytes, bytes, bytes] = field(repr=False)
     ping_timeout: float
     history_id: str
+    format_tolerance_bound: Callable[[], str] = field(repr=False, compare=False)
 
     @property
     def is_restricted(self) -> bool:
@@ -241,7 +243,8 @@ class Route:
             for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")
         ]
         options = (*_CHANNEL_OPTIONS, *timeouts, server_name)
-        return HistoryChannel(grpc.secure_channel(target, credentials, options), self.history_id)
+        channel = grpc.secure_channel(target, credentials, options)
+        return HistoryChannel(channel, self.history_id, self.format_tolerance_bound)
 
 
 class ClusterDirectory:
@@ -333,7 +336,7 @@ class ClusterDirectory:
     def find_outdated_record(self, status: proto.ClusterStatus) -> ApiError | None:
         """Returns an error if a record of a leader precedes a complete increase of the tolerance.
 
-        A host that was restored together with its own cluster.toml cannot detect that itself.
+        A restored host of an earlier release ignores the header `kiroa-min-tolerance`.
         """
         revision = self._get_revision()
         for index, partition in enumerate(status.partitions if status.is_active else ()):
@@ -373,7 +376,12 @@ class ClusterDirectory:
             revision.pem_files,
             self._ping_timeout,
             self.history_id,
+            self._format_tolerance_bound,
         )
+
+    def _format_tolerance_bound(self) -> str:
+        revision = self._get_revision()
+        return f"{revision.number}/{revision.min_tolerance}"
 
     def _fetch_generation(self, route: Route) -> int | None:
         key_pair = _get_key_pair(self._directory, self._role)

@@ -23,11 +23,14 @@ class MultiCallable:
 
 
 class HistoryChannel(grpc.Channel):
-    """Adds the header `kiroa-history-id` to the calls of `channel`."""
+    """Adds the header `kiroa-history-id` to the calls of `channel`, and `kiroa-min-tolerance`."""
 
-    def __init__(self, channel: grpc.Channel, history_id: str) -> None:
+    def __init__(
+        self, channel: grpc.Channel, history_id: str, format_tolerance_bound: Callable[[], str]
+    ) -> None:
         self._channel = channel
-        self._header = ("kiroa-history-id", history_id)
+        self._history_id = history_id
+        self._format_tolerance_bound = format_tolerance_bound
 
     def _create_multi_callable(self, kind: str, *method: Any, **method_options: Any) -> Any:
         # Registering a method would crash the process if another thread has closed the channel.
@@ -36,7 +39,11 @@ class HistoryChannel(grpc.Channel):
 
         def call_method(convention: str, *arguments: Any, **options: Any) -> Any:
             options.update(zip(_CALL_PARAMETERS, arguments[1:], strict=False))
-            options["metadata"] = (*(options.get("metadata") or ()), self._header)
+            options["metadata"] = (
+                *(options.get("metadata") or ()),
+                ("kiroa-history-id", self._history_id),
+                ("kiroa-min-tolerance", self._format_tolerance_bound()),
+            )
             return getattr(multi_callable, convention)(*arguments[:1], **options)
 
         return MultiCallable(call_method)

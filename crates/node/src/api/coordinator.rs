@@ -25,6 +25,7 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 use super::{
     Role, Service, report_stop,
     request_body::{MessageReader, detach_body},
+    tolerance_guard,
     upload::Received,
 };
 
@@ -52,10 +53,14 @@ impl Drop for StreamGuard {
 
 impl Role for Coordinator {
     fn add_service(routes: Routes, service: Service<Self>, max_request_bytes: usize) -> Routes {
+        let guard = middleware::from_fn_with_state(service.clone(), tolerance_guard::guard_request);
         let server = CoordinatorServer::new(service).max_decoding_message_size(max_request_bytes);
         let detach = move |request| future::ready(detach_body(request, max_request_bytes));
         let router = routes.add_service(server).into_axum_router();
-        router.layer(middleware::map_request(detach)).into()
+        router
+            .layer(middleware::map_request(detach))
+            .layer(guard)
+            .into()
     }
 
     /// The service is healthy while this coordinator can take blocks.

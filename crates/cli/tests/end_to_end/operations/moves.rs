@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
 use kiroa_node::STARTUP_EXIT_CODE;
 use kiroa_types::NodeId;
@@ -456,6 +457,41 @@ fn p3_client_with_the_current_bundle_refuses_a_host_that_was_restored_from_befor
         assert!(!output.status.success(), "{output:?}");
         String::from_utf8_lossy(&output.stderr).contains("restore of a whole host")
     });
+}
+
+#[test]
+fn p3_client_that_has_cached_the_leader_refuses_it_after_the_restore_of_its_host() {
+    let (mut fixture, bundle) = restore_host_after_increase();
+    let path = fixture.cluster.directory.join("cluster.toml");
+    let [old_config, new_config] =
+        [&path, &bundle.join("cluster.toml")].map(|it| fs::read(it).unwrap());
+    // Under the current file, the same leader has a quorum with the two other replicas.
+    let restart_nodes = |fixture: &mut Fixture, config: &[u8]| {
+        let nodes = fixture.supervisor.list_running_nodes();
+        fixture.supervisor.kill_nodes(nodes).unwrap();
+        let data = fixture.cluster.get_data_directory(get_replica(0));
+        copy_directory(&fixture.directory.path().join("copy"), &data);
+        fs::write(&path, config).unwrap();
+        fixture.cluster = Cluster::open(&fixture.cluster.directory).unwrap();
+        fixture.start_all_nodes();
+    };
+    restart_nodes(&mut fixture, &new_config);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let options = ClientOptions {
+        timeout: Duration::from_secs(1),
+        ..ClientOptions::default()
+    };
+    let client = Client::open(bundle, options).unwrap();
+    wait_until("the client has found the leader", || {
+        runtime.block_on(client.wait_until_ready()).is_ok()
+    });
+    restart_nodes(&mut fixture, &old_config);
+    wait_until("the client names the cause", || {
+        let result = runtime.block_on(client.commit_block(fixture.vector.blocks[1].clone()));
+        let error = result.expect_err("the restored host has acknowledged height 2 again");
+        error.to_string().contains("restore of a whole host")
+    });
+    fixture.assert_height(1);
 }
 
 /// Neither the host nor its own client can tell the restore from a restart before the increase.
