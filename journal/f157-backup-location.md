@@ -4,5 +4,5 @@
 - **Cause.** `head` was written at the start, to show that the location is writable. `Path::from` encodes.
 - **Fix.** The lock shows that now, and has no history. `head` precedes the first log object. A prefix is literal, unless objects exist at its encoded form.
 - **Rejected.** Moving existing objects would break the last release, and preferring the literal form would let an old copy hide a running backup.
-- **Tests.** `bundle_of_a_cluster_that_does_not_answer_claims_no_location`, `prefix_is_literal_unless_a_backup_is_at_its_encoded_form`.
-- **Cost.** Release 71430b70 does not find a backup that a later one has begun at such a prefix.
+- **Tests.** `bundle_of_a_cluster_that_does_not_answer_claims_no_location`, `prefix_has_the_form_of_its_backup_and_a_new_one_is_literal_from_protocol_7_on`.
+- **Cost.** Release 71430b70 does not find a backup that a later one has begun at such a prefix, which [hid one](n-released-backup-hides-literal-prefix.md).

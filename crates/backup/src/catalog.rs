@@ -45,6 +45,9 @@ pub(crate) struct Catalog {
     pub(crate) parts: BTreeSet<PartName>,
     /// By height. A base with a damaged index or a missing part has the description of that.
     pub(crate) bases: BTreeMap<u64, Result<BaseIndex, String>>,
+    /// The parts and log objects that the writer cannot read. No height relies on them, but they stay
+    /// until they are replaced or expire, because the failure may be temporary.
+    pub(crate) unreadable_names: BTreeSet<String>,
 }
 
 /// Returns the description of damage in place of that error.
@@ -93,26 +96,57 @@ impl Catalog {
                 .iter()
                 .filter_map(|it| PartName::parse(it))
                 .collect(),
-            bases: BTreeMap::new(),
+            ..Self::default()
         };
-        for height in base_names.iter().filter_map(|it| BaseIndex::parse_name(it)) {
+        let mut heights =
+            BTreeSet::from_iter(base_names.iter().filter_map(|it| BaseIndex::parse_name(it)));
+        // A listing may be incomplete, so only a request by name shows that a base lacks an object.
+        for height in &BTreeSet::from_iter(catalog.parts.iter().map(|it| it.base_height)) - &heights
+        {
+            if store.has_object(&BaseIndex::format_name(height))? {
+                heights.insert(height);
+            }
+        }
+        for height in heights {
             let base = separate_damage(catalog.read_base(store, height))?;
             catalog.bases.insert(height, base);
         }
         Ok(catalog)
     }
 
-    fn read_base(&self, store: &Store, height: u64) -> Result<BaseIndex> {
+    fn read_base(&mut self, store: &Store, height: u64) -> Result<BaseIndex> {
         let base: BaseIndex = store
             .read_listed_object(&BaseIndex::format_name(height))?
             .body;
-        match base.parts.iter().find(|part| !self.parts.contains(part)) {
-            Some(part) => Err(report_damage(
-                &store.format_path(&part.to_string()),
-                MISSING_REASON,
-            )),
-            None => Ok(base),
+        for part in &base.parts {
+            if !self.parts.contains(part) && !store.has_object(&part.to_string())? {
+                let path = store.format_path(&part.to_string());
+                return Err(report_damage(&path, MISSING_REASON));
+            }
+            self.parts.insert(*part);
         }
+        Ok(base)
+    }
+
+    fn is_readable(&self, name: &impl ToString) -> bool {
+        self.unreadable_names.is_empty() || !self.unreadable_names.contains(&name.to_string())
+    }
+
+    /// Iterates over the log objects that are not known to be unreadable.
+    pub(crate) fn iter_readable_log(&self) -> impl Iterator<Item = LogName> {
+        self.log.iter().copied().filter(|it| self.is_readable(it))
+    }
+
+    /// Records that the log object `name` was written.
+    pub(crate) fn insert_log_object(&mut self, name: LogName) {
+        self.unreadable_names.remove(&name.to_string());
+        self.log.insert(name);
+    }
+
+    /// Records that the part `name` was written.
+    pub(crate) fn insert_part(&mut self, name: PartName) {
+        self.unreadable_names.remove(&name.to_string());
+        self.parts.insert(name);
     }
 
     /// Returns whether `name` is one of the parts or log objects.
@@ -121,10 +155,12 @@ impl Catalog {
             || PartName::parse(name).is_some_and(|it| self.parts.contains(&it))
     }
 
-    /// Returns whether `other` has the same names, and the same bases are intact.
+    /// Returns whether `other` has the same names, and its intact bases have the same parts.
     pub(crate) fn has_equal_objects(&self, other: &Self) -> bool {
-        let list_bases =
-            |it: &Self| Vec::from_iter(it.bases.iter().map(|(&height, it)| (height, it.is_ok())));
+        let list_bases = |it: &Self| {
+            let get_parts = |base: &Result<BaseIndex, _>| Some(base.as_ref().ok()?.parts.clone());
+            Vec::from_iter(it.bases.iter().map(|(&height, it)| (height, get_parts(it))))
+        };
         (&self.log, &self.parts, list_bases(self)) == (&other.log, &other.parts, list_bases(other))
     }
 
@@ -137,7 +173,7 @@ impl Catalog {
     /// Lists the heights of each part of the log without a gap, in ascending order.
     pub(crate) fn list_spans(&self) -> Vec<RangeInclusive<u64>> {
         let mut spans: Vec<RangeInclusive<u64>> = Vec::new();
-        for name in &self.log {
+        for name in self.iter_readable_log() {
             match spans
                 .last_mut()
                 .filter(|it| it.contains(&name.parent_height))
@@ -158,6 +194,7 @@ impl Catalog {
         bases
             .filter_map(|(_, base)| base.as_ref().ok())
             .filter(move |base| base.find_highest_height() <= last_height)
+            .filter(|base| base.parts.iter().all(|it| self.is_readable(it)))
     }
 
     /// Lists the heights that can be restored, in ascending order.
@@ -170,7 +207,8 @@ impl Catalog {
     /// Returns the parts of the base of `base_height` that continue each other from the lowest key on.
     pub(crate) fn list_consecutive_parts(&self, base_height: u64) -> Vec<PartName> {
         let mut next_prefix = Some(0);
-        let parts = self.parts.iter().filter(|part| {
+        let readable_parts = self.parts.iter().filter(|it| self.is_readable(it));
+        let parts = readable_parts.filter(|part| {
             let is_next = part.base_height == base_height && next_prefix == Some(part.first_prefix);
             if is_next {
                 next_prefix = part.last_prefix.checked_add(1);
@@ -224,8 +262,8 @@ mod tests {
         };
         Catalog {
             log: log.iter().map(create_name).collect(),
-            parts: BTreeSet::new(),
             bases: bases.iter().map(create_base).collect(),
+            ..Catalog::default()
         }
     }
 
@@ -249,8 +287,8 @@ mod tests {
             tempfile::tempdir().unwrap(),
         );
         let location = crate::Location::Directory(directory.path().to_owned());
-        let store =
-            Store::create_locked(runtime.handle().clone(), location, is_object_name).unwrap();
+        let store = Store::create_locked(runtime.handle().clone(), location, is_object_name, 7);
+        let store = store.unwrap();
         let read_base = |store| separate_damage(Catalog::default().read_base(store, 1));
         assert!(matches!(read_base(&store), Err(BackupError::Store { .. })));
         // The writer may have deleted it since a reader's listing.

@@ -65,19 +65,19 @@ impl Scrubber {
         Duration::from_secs_f64(byte_count as f64 / self.base_rate.get() as f64) * RATE_DIVISOR
     }
 
-    /// Reads the next object, and fails if it is damaged in two reads.
+    /// Reads the next object and returns its name, if it still exists. Fails if two reads fail.
     pub(crate) fn check_next_object(
         &mut self,
         store: &Store,
         catalog: &Catalog,
         latest_height: u64,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         if self.names.is_empty() {
             (self.names, self.byte_count) = (list_names(catalog, latest_height), 0);
         }
         // Objects expire during a pass.
         let Some(name) = self.names.pop().filter(|name| catalog.has_object(name)) else {
-            return Ok(());
+            return Ok(None);
         };
         // The body `()` matches the beginning of every body.
         let read_object = || store.read_object::<()>(&name);
@@ -90,6 +90,6 @@ impl Scrubber {
             let pause = self.compute_duration(self.byte_count) * RATE_DIVISOR;
             self.next_read_at += pause.min(self.max_pause);
         }
-        result.map(drop)
+        result.map(|_| Some(name))
     }
 }

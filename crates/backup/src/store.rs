@@ -18,7 +18,7 @@ use tokio::{runtime::Handle, task::JoinHandle};
 
 use crate::{
     BackupError,
-    bucket::connect_bucket,
+    bucket::{LITERAL_PREFIX_PROTOCOL_VERSION, connect_bucket},
     download::download_object,
     error::{MISSING_REASON, Result},
     lock::{FileLock, Lease, LocationLock},
@@ -99,13 +99,16 @@ pub(crate) struct Content<T> {
 fn connect_store(
     runtime: &Handle,
     location: &Location,
+    protocol_version: u16,
 ) -> object_store::Result<Arc<dyn ObjectStore>> {
     Ok(match location {
         Location::Directory(path) => {
             let directory = LocalFileSystem::new_with_prefix(path)?;
             Arc::new(directory.with_fsync(true).with_automatic_cleanup(true))
         }
-        Location::Bucket { name, prefix } => runtime.block_on(connect_bucket(name, prefix))?,
+        Location::Bucket { name, prefix } => {
+            runtime.block_on(connect_bucket(name, prefix, protocol_version))?
+        }
     })
 }
 
@@ -144,8 +147,18 @@ pub(crate) fn wrap_cause<E: ToString>(
 impl Store {
     /// Opens `location`. The first object that is read determines the history.
     pub(crate) fn open(runtime: Handle, location: Location) -> Result<Self> {
+        Self::open_with_protocol(runtime, location, LITERAL_PREFIX_PROTOCOL_VERSION)
+    }
+
+    /// `protocol_version` selects the form of a prefix that has no objects yet.
+    fn open_with_protocol(
+        runtime: Handle,
+        location: Location,
+        protocol_version: u16,
+    ) -> Result<Self> {
+        let objects = connect_store(&runtime, &location, protocol_version);
         Ok(Self {
-            objects: connect_store(&runtime, &location).map_err(wrap_cause("open", &location))?,
+            objects: objects.map_err(wrap_cause("open", &location))?,
             location,
             runtime,
             history: OnceLock::new(),
@@ -173,9 +186,11 @@ impl Store {
         runtime: Handle,
         location: Location,
         is_object: fn(&str) -> bool,
+        protocol_version: u16,
     ) -> Result<Self> {
         let Location::Directory(path) = &location else {
-            let mut store = Self::open(runtime.clone(), location.clone())?;
+            let mut store =
+                Self::open_with_protocol(runtime.clone(), location.clone(), protocol_version)?;
             let lease = Lease::acquire(runtime, location, store.objects.clone())?;
             store.lock = Some(Box::new(lease));
             return Ok(store);
@@ -234,6 +249,28 @@ impl Store {
             .runtime
             .block_on(names.map_ok(|it| it.location.into()).try_collect());
         result.map_err(wrap_cause("list", self.format_path(prefix)))
+    }
+
+    /// Requests the object `name` by its name, and returns whether it exists.
+    pub(crate) fn has_object(&self, name: &str) -> Result<bool> {
+        match self.runtime.block_on(self.objects.head(&name.into())) {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(self.convert_read_error(name, error)),
+        }
+    }
+
+    /// Returns the name of the object that `error` reports as damaged or as failing a read.
+    pub(crate) fn find_failed_object<'a>(&self, error: &'a BackupError) -> Option<&'a str> {
+        match error {
+            BackupError::Damaged { path, .. }
+            | BackupError::Store {
+                operation: "read",
+                path,
+                ..
+            } => path.strip_prefix(&self.format_path("")),
+            _ => None,
+        }
     }
 
     /// Durably creates or replaces the object `name`, which appears whole or not at all. Returns its size.
@@ -320,14 +357,11 @@ impl Store {
         };
         match result {
             Err(error) if error.is_missing_object() && self.lock.is_some() => {
-                Err(self.report_unreadable_object(name))
+                let wrap_error = wrap_cause("read", self.format_path(name));
+                Err(wrap_error("the store lists it, but does not find it"))
             }
             result => result,
         }
-    }
-
-    pub(crate) fn report_unreadable_object(&self, name: &str) -> BackupError {
-        wrap_cause("read", self.format_path(name))("the store lists it, but does not find it")
     }
 
     /// Reads the first of `names`, and begins to download the next ones for later calls.

@@ -99,7 +99,11 @@ impl BackupWriter {
         location: Location,
         options: BackupOptions,
     ) -> Result<Self> {
-        let store = Store::create_locked(cluster.runtime.clone(), location, is_object_name)?;
+        let (runtime, protocol_version) = (
+            cluster.runtime.clone(),
+            cluster.get_config().protocol_version,
+        );
+        let store = Store::create_locked(runtime, location, is_object_name, protocol_version)?;
         store.check_history("the cluster", cluster.get_config().history_id)?;
         let stored_head = separate_damage(store.read_object::<Head>(Head::NAME))?;
         let mut writer = Self {
@@ -225,7 +229,7 @@ impl BackupWriter {
         }
         let byte_count = batch.write_to(&self.store)?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
-        self.catalog.log.insert(batch.get_name());
+        self.catalog.insert_log_object(batch.get_name());
         Ok(self
             .log_end
             .insert(batch.body.get_last_header().clone())
@@ -351,7 +355,7 @@ impl BackupWriter {
         }
         let (name, byte_count) = write_part(&self.store, height, segments)?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
-        self.catalog.parts.insert(name);
+        self.catalog.insert_part(name);
         Ok(name)
     }
 

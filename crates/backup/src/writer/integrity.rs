@@ -22,7 +22,7 @@ impl BackupWriter {
         self.next_listing_at = start;
         self.store.restore_lock()?;
         self.has_head = separate_damage(self.store.read_object::<Head>(Head::NAME))?.is_ok();
-        let catalog = Catalog::load(&self.store)?;
+        let mut catalog = Catalog::load(&self.store)?;
         if !catalog.has_equal_objects(&self.catalog) {
             let lost_count = self.catalog.log.difference(&catalog.log).count()
                 + self.catalog.parts.difference(&catalog.parts).count();
@@ -33,22 +33,32 @@ impl BackupWriter {
             for cause in catalog.bases.values().filter_map(|it| it.as_ref().err()) {
                 tracing::warn!(cause, "a base is unusable");
             }
-            (self.catalog, self.log_end) = (catalog, None);
-            (self.pending_base, self.confirmed_height) = (None, None);
-            self.base_checks.clear();
-            (self.polled_at, self.log_current_at) = (None, None);
-            let result = self.find_log_end();
-            self.update_metrics();
-            // The next listing must differ too.
-            result.inspect_err(|_| self.catalog = Catalog::default())?;
+            let mut unreadable_names = std::mem::take(&mut self.catalog.unreadable_names);
+            unreadable_names.retain(|name| catalog.has_object(name));
+            catalog.unreadable_names = unreadable_names;
+            self.catalog = catalog;
+            self.restart_from_catalog()?;
         }
         self.next_listing_at = Instant::now() + start.elapsed() * LISTING_PAUSE_FACTOR;
         Ok(())
     }
 
+    /// Discards all progress that relies on the previous catalog.
+    fn restart_from_catalog(&mut self) -> Result<()> {
+        (self.log_end, self.pending_base, self.confirmed_height) = (None, None, None);
+        self.base_checks.clear();
+        (self.polled_at, self.log_current_at) = (None, None);
+        let result = self.find_log_end();
+        self.update_metrics();
+        // The next listing must differ too.
+        result.inspect_err(|_| self.catalog = Catalog::default())
+    }
+
     /// Sets `log_end`. It quarantines the damaged objects at the end, whose blocks are then fetched again.
     fn find_log_end(&mut self) -> Result<()> {
-        while let Some(&name) = self.catalog.log.iter().max_by_key(|it| it.last_height) {
+        let find_last =
+            |catalog: &Catalog| catalog.iter_readable_log().max_by_key(|it| it.last_height);
+        while let Some(name) = find_last(&self.catalog) {
             match separate_damage(self.store.read_listed_object::<LogIndex>(&name.to_string()))? {
                 Ok(batch) => {
                     batch
@@ -65,21 +75,31 @@ impl BackupWriter {
         Ok(())
     }
 
-    /// Quarantines the object that `error` reports as damaged, so that nothing lists it as restorable.
-    fn quarantine_damage(&mut self, error: &BackupError) -> Result<()> {
-        if let BackupError::Damaged { path, .. } = error
-            && let Some(name) = path.strip_prefix(&self.store.format_path(""))
-        {
-            // An object that a read does not find may be intact, so only a listing shows its loss.
-            if !error.is_missing_object() {
-                self.store.quarantine_object(name)?;
-            }
-            self.reload_catalog()?;
-            if self.catalog.has_object(name) {
-                return Err(self.store.report_unreadable_object(name));
-            }
+    /// Stops relying on the object that `error` reports as damaged or unreadable. Returns whether it
+    /// has done so; otherwise the store has failed as a whole, or only once.
+    fn exclude_failed_object(&mut self, error: &BackupError) -> Result<bool> {
+        let Some(name) = self.store.find_failed_object(error) else {
+            return Ok(false);
+        };
+        // An object that a read does not find may be intact, so only a listing shows its loss.
+        if matches!(error, BackupError::Damaged { .. }) && !error.is_missing_object() {
+            tracing::warn!(%error, "quarantining an object");
+            self.store.quarantine_object(name)?;
         }
-        Ok(())
+        // This also shows that the store answers other reads.
+        self.reload_catalog()?;
+        if !self.catalog.has_object(name) {
+            return Ok(true);
+        }
+        let Err(error) = self.store.read_object::<()>(name) else {
+            return Ok(false);
+        };
+        tracing::warn!(%error, "an object is unreadable; keeping it, but relying on others");
+        self.metrics.0.lock().error_count += 1;
+        if self.catalog.unreadable_names.insert(name.to_owned()) {
+            self.restart_from_catalog()?;
+        }
+        Ok(true)
     }
 
     /// Removes `base`, whose records are wrong although their checksums are right.
@@ -110,7 +130,10 @@ impl BackupWriter {
         let check = self.base_checks.remove(&base.height);
         let check = check.filter(|it| it.base.parts == base.parts);
         let check = check.unwrap_or_else(|| {
-            let (log, max_rate) = (self.catalog.log.clone(), self.options.max_base_rate);
+            let (log, max_rate) = (
+                self.catalog.iter_readable_log().collect(),
+                self.options.max_base_rate,
+            );
             BaseCheck::start(&self.store, base.clone(), log, max_rate)
         });
         let error = match check.wait_for_result(self.get_log_delay()) {
@@ -127,22 +150,23 @@ impl BackupWriter {
             Some(Err(error)) => error,
         };
         match &error {
-            BackupError::Damaged { .. } => self.quarantine_damage(&error)?,
             BackupError::Invalid(_) | BackupError::Snapshot(_) => self.discard_base(base)?,
-            _ => {}
+            _ => drop(self.exclude_failed_object(&error)?),
         }
         Err(error)
     }
 
-    /// Reads one object again. Returns whether it was intact.
+    /// Reads one object again. Returns whether it was intact, as the catalog had assumed.
     pub(super) fn scrub_object(&mut self) -> Result<bool> {
         let latest_height = self.find_latest_base().map_or(0, |base| base.height);
         match (self.scrubber).check_next_object(&self.store, &self.catalog, latest_height) {
-            Err(error @ BackupError::Damaged { .. }) => {
-                tracing::warn!(%error, "quarantining an object");
-                self.quarantine_damage(&error).map(|()| false)
+            Ok(Some(name)) if self.catalog.unreadable_names.remove(&name) => {
+                tracing::info!(name, "an object is readable again");
+                self.restart_from_catalog().map(|()| false)
             }
-            result => result.map(|()| true),
+            Ok(_) => Ok(true),
+            Err(error) if self.exclude_failed_object(&error)? => Ok(false),
+            Err(error) => Err(error),
         }
     }
 
@@ -173,7 +197,9 @@ impl BackupWriter {
         self.base_checks
             .retain(|&height, _| Some(height) == pending_height);
         let covered_heights = self.catalog.list_covered_heights();
-        let Catalog { log, parts, bases } = &mut self.catalog;
+        let Catalog {
+            log, parts, bases, ..
+        } = &mut self.catalog;
         let is_obsolete = |height: &u64, base: &Result<BaseIndex, String>| {
             *height < min_height
                 || base.is_err() && covered_heights.iter().any(|it| it.contains(height))
@@ -184,8 +210,13 @@ impl BackupWriter {
         self.store.delete_objects(names.collect())?;
         bases.retain(|height, base| !is_obsolete(height, base));
 
+        // A base that was resumed after the failure of a part names other parts than before.
         let is_needed = |part: &PartName| {
-            bases.contains_key(&part.base_height) || Some(part.base_height) == unfinished_height
+            let base = bases.get(&part.base_height);
+            base.is_some_and(|it| {
+                it.as_ref()
+                    .map_or(true, |it| it.parts.binary_search(part).is_ok())
+            }) || Some(part.base_height) == unfinished_height
         };
         let part_names = parts
             .iter()

@@ -162,6 +162,71 @@ fn single_run_replaces_a_damaged_base_and_the_list_succeeds_again() {
     }
 }
 
+/// Compiles the library `name` beside this file, and returns its path for `LD_PRELOAD`.
+fn compile_library(fixture: &Fixture, name: &str) -> PathBuf {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/backup");
+    let (source, library) = (directory.join(name), fixture.directory.path().join(name));
+    let mut command = Command::new("cc");
+    command.args(["-shared", "-fPIC", "-o"]).arg(&library);
+    run_successfully(command.arg(source.with_extension("c")).arg("-ldl"));
+    library
+}
+
+#[test]
+fn backup_restores_its_latest_height_without_an_object_that_it_cannot_read() {
+    for (log_name, is_continuous) in [
+        (None, false),
+        (None, true),
+        (Some("log/000000000002-000000000004"), false),
+        (Some("log/000000000006-000000000007"), true),
+    ] {
+        let fixture = create_backup();
+        back_up_prefix(&fixture, 7, "");
+        back_up_prefix(&fixture, 8, "");
+        let location = get_location(&fixture).canonicalize().unwrap();
+        let path = log_name.map_or_else(|| get_first_part(&location), |it| location.join(it));
+        let library = compile_library(&fixture, "bad_sector");
+        let add_fault = |mut command: Command| {
+            command.envs([("LD_PRELOAD", &library), ("UNREADABLE_PATH", &path)]);
+            command
+        };
+        if is_continuous {
+            let mut command = add_fault(create_backup_command(&fixture, "--log-interval 50ms"));
+            let _backup = Process(command.spawn().unwrap());
+            wait_until("the latest height can be restored", || {
+                let directory = TempDir::new().unwrap();
+                let mut restore = add_fault(create_restore_command(&location, ""));
+                let output = restore.arg("--dir").arg(directory.path()).output();
+                output.unwrap().status.success()
+            });
+        } else {
+            run_successfully(&mut add_fault(create_backup_command(&fixture, "--once")));
+        }
+        assert_creates_height(add_fault(create_restore_command(&location, "")), 8);
+        // The failure was temporary, and has cost no height.
+        assert_creates_height(create_restore_command(&location, "--height 3"), 3);
+    }
+}
+
+#[test]
+fn incomplete_listing_deletes_no_object() {
+    let fixture = create_backup();
+    back_up_prefix(&fixture, 7, "--base-interval 0s");
+    back_up_prefix(&fixture, 8, "--base-interval 0s");
+    let location = get_location(&fixture).canonicalize().unwrap();
+    let (files, library) = (
+        list_files(&location),
+        compile_library(&fixture, "incomplete_listing"),
+    );
+    for directory in ["segments/000000000007", "bases"].map(|it| location.join(it)) {
+        let mut command = create_backup_command(&fixture, "--once");
+        run_successfully(
+            command.envs([("LD_PRELOAD", &library), ("OMITTED_DIRECTORY", &directory)]),
+        );
+        assert_eq!(list_files(&location), files);
+    }
+}
+
 #[test]
 fn base_from_the_future_delays_neither_the_next_base_nor_the_expiry() {
     let fixture = create_backup();
