@@ -106,7 +106,10 @@ impl BlockLog {
                 Some(_) => recorded_height == Some(scan.height),
                 None => self.checksums.has_header(),
             };
-            self.remove_tail(&scan, defect, is_all_recorded)?;
+            // A block is appended only after its parent has committed. On a cluster that lacks the
+            // parent, the block may instead be a committed one that is damaged.
+            let is_append_possible = recorded_height.is_none_or(|it| it <= committed_height);
+            self.remove_tail(&scan, defect, is_all_recorded && is_append_possible)?;
         }
         if recorded_height.is_none() {
             self.checksums.reset(first_height)?;
@@ -226,23 +229,22 @@ impl BlockLog {
         }
     }
 
-    /// Moves the bytes after `scan` to another file if they are one interrupted append. After the
-    /// last recorded block any of its sectors may be missing; elsewhere, only its last ones. The
+    /// Moves the bytes after `scan` to another file if they are one interrupted append. If
+    /// `may_be_torn`, any of its sectors may be missing; otherwise, only its last ones. The
     /// checksums may be an earlier copy than the blocks, so they alone prove no interruption.
     fn remove_tail(
         &self,
         scan: &Scan,
         defect: Defect,
-        is_all_recorded: bool,
+        may_be_torn: bool,
     ) -> Result<(), BlockLogError> {
         let (height, offset, length) =
             (scan.height + 1, scan.end_offset, self.blocks.get_length()?);
         let mut tail = vec![0; (length - offset).min(MAX_BLOCK_BYTES as u64) as usize];
         self.blocks.read_at(offset, &mut tail)?;
         let has_successor = matches!(defect, Defect::Signature) && scan.reader.offset() < length;
-        let is_torn_block = is_all_recorded
-            && has_unwritten_sector(&tail, offset)
-            && !has_later_block(&tail, height);
+        let is_torn_block =
+            may_be_torn && has_unwritten_sector(&tail, offset) && !has_later_block(&tail, height);
         let is_interrupted_append = tail.len() as u64 == length - offset
             && !has_successor
             && begins_with_height(&tail, height)

@@ -497,11 +497,9 @@ fn damage_after_an_earlier_copy_of_the_checksums_is_refused() {
             damaged[offset] ^= 1;
             assert_refused(&damaged);
         }
-        if end < bytes.len() {
-            let mut damaged = bytes.clone();
-            damaged[512..1024].fill(0);
-            assert_refused(&damaged);
-        }
+        let mut damaged = bytes.clone();
+        damaged[512..1024].fill(0);
+        assert_refused(&damaged);
     }
 }
 
