@@ -1,7 +1,10 @@
-# `kiroa status` counts a voter whose disk is known to hang
+# `kiroa status` counted a voter whose disk was known to hang
 
-- **Open.** Found by a model-run test of the core, on the release program of `71430b70`. No fix has been tried.
-- **Symptom.** The disks of two of five replicas hang. One must stay in the voter set, is shown as `voting`, and no replica is named as a single point of failure. A clean stop of a healthy replica then stops commits. With two of three disks of an idle cluster hung, all are `voting`, the status exits 0, and no block can commit.
-- **Cause.** The leader has the report `is_log_stalled`, but `get_standing` and the active branch of `find_partition_problem` (`crates/coordinator/src/status.rs`) ignore it.
-- **Suggested fix.** Check it there, as the standby's branch does.
-- **Test.** `tests/known_issues/scripts/history/status_counts_voter_with_hung_disk.py`: 3 of 3 runs; its control 0 of 2. With `--majority`: 2 of 2; 0 of 1.
+- **Found by** a model-run test of the core, on the release program of `71430b70`.
+- **Symptom.** The disks of two of five replicas hung. One had to stay in the voter set and was shown as `voting`, so no replica was named as a single point of failure, and a clean stop of a healthy one stopped commits.
+  With two of three disks of an idle cluster hung, the status exited 0.
+- **Cause.** The leader had the report `is_log_stalled`, but its status ignored it.
+- **Fix.** A voter that has reported it for the 2 s of a demotion has no standing, like one that does not answer, and counts in no majority of the status.
+- **Rejected.** Using it in `find_problem`, which admits blocks: a slow disk would then refuse them. A new standing: released clients do not know it.
+- **Test.** `status_counts_no_voter_whose_disk_hangs`.
+- **Cost.** Such a voter is printed as `unreachable`.

@@ -9,6 +9,7 @@ use kiroa_types::{LayoutPhase, MembershipRecord, NodeId};
 use crate::{
     membership::is_record_durable,
     replicas::{Partition, Replica, Replicas, get_durable_height, has_state},
+    timing::TIMING,
 };
 
 /// Returns why some partition lacks the majority of `active_epoch`, or without one, a quorum.
@@ -65,6 +66,27 @@ pub(crate) fn find_partition_problem(
         .min_by_key(ApiError::is_retryable)
 }
 
+/// Returns whether the log of `replica` has hung for as long as a demotion takes.
+fn is_log_hung(now: Timestamp, replica: &Replica) -> bool {
+    replica.status().is_some_and(|it| it.is_log_stalled)
+        && now >= replica.responsive_at() + TIMING.demotion_timeout
+}
+
+/// Returns why some partition of `active_epoch` cannot commit although a majority answers. The
+/// leader still admits blocks, because those disks may only be slow.
+pub(crate) fn find_hung_partition(
+    now: Timestamp,
+    replicas: &Replicas,
+    active_epoch: u64,
+) -> Option<ApiError> {
+    let can_sync = |it: &Replica| it.is_usable(now, active_epoch) && !is_log_hung(now, it);
+    let partition = (replicas.iter_partitions()).find(|it| !it.has_majority(can_sync))?;
+    Some(ApiError::PartitionUnavailable {
+        partition: partition.index(),
+        detail: describe_members(now, partition),
+    })
+}
+
 fn describe_members(now: Timestamp, partition: &Partition) -> String {
     let describe_member = |index| {
         let replica = partition.find_replica(index);
@@ -117,7 +139,8 @@ fn get_standing(now: Timestamp, partition: &Partition, replica: &Replica) -> Opt
         VotingStatus::Voting
             if is_voter(record) && status.record.as_ref().is_some_and(is_voter) =>
         {
-            Standing::Voting
+            // It survives no further failure, like a voter that does not answer.
+            (!is_log_hung(now, replica)).then_some(Standing::Voting)?
         }
         VotingStatus::Voting => Standing::Learner,
     })

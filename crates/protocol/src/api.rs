@@ -260,7 +260,7 @@ pub enum Standing {
 pub struct ReplicaSummary {
     /// The replica.
     pub node: NodeId,
-    /// `None` if it does not answer.
+    /// `None` if it does not answer, or is a voter whose disk hangs.
     pub standing: Option<Standing>,
     /// The highest height that it reported as durable.
     pub durable_height: u64,

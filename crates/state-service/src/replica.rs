@@ -100,6 +100,8 @@ pub struct Replica {
     epochs: Epochs,
     promisees: Promisees,
     lease: Lease,
+    /// Whether a write of the log was overdue in the last pass.
+    is_log_stalled: bool,
     rules_fence: RulesFence,
     intake: Intake,
     sharing: Sharing,
@@ -143,6 +145,7 @@ impl Replica {
             epochs: Epochs::default(),
             promisees: Promisees::default(),
             lease: Lease::default(),
+            is_log_stalled: false,
             rules_fence: RulesFence::new(disk.rules.clone()),
             intake: Intake::new(partitioning, disk.identity.partition, &pool),
             sharing: Sharing::new(&disk.identity),
@@ -581,6 +584,7 @@ impl Replica {
         }
         self.advance_state(deadlines, outbox)?;
         self.report_disk_progress(now, outbox);
+        self.is_log_stalled = (self.slot.get_loaded()).is_some_and(|it| it.log().is_stalled(now));
         let sources = StatusSources {
             incarnation: self.incarnation,
             slot: &self.slot,
@@ -659,9 +663,13 @@ impl Machine for Replica {
                 && record.next_set.is_none()
                 && record.is_voter(self.identity.replica)
         });
+        // A replica that is cut off, or whose disk hangs, never logs the record that demotes it.
+        let is_current = !self.lease.is_expired()
+            && !self.is_log_stalled
+            && (self.epochs.leader()).is_none_or(|it| it.record.is_voter(self.identity.replica));
         let is_working = match self.slot.get_voting_status() {
             VotingStatus::Loading => false,
-            VotingStatus::Voting if is_voter => true,
+            VotingStatus::Voting if is_voter && is_current => true,
             _ => self.is_spare,
         };
         is_working && self.is_attached() && !self.stop.is_requested()

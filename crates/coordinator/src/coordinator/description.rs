@@ -7,7 +7,9 @@ use kiroa_protocol::{
 
 use super::Coordinator;
 use crate::replicas::Replicas;
-use crate::status::{find_partition_problem, summarize_partition, summarize_replicas};
+use crate::status::{
+    find_hung_partition, find_partition_problem, summarize_partition, summarize_replicas,
+};
 
 impl Coordinator {
     /// Returns the reason that this coordinator cannot take a block now.
@@ -56,6 +58,7 @@ impl Coordinator {
             problem: self
                 .find_problem()
                 .or_else(|| self.find_stall())
+                .or_else(|| find_hung_partition(self.now, &self.replicas, self.led_epoch?))
                 .or_else(|| self.find_halt()),
             partitions: partitions
                 .clone()

@@ -96,6 +96,28 @@ fn log_write_that_does_not_finish_is_reported() {
 }
 
 #[test]
+fn replica_is_not_ready_while_it_could_not_log_its_demotion() {
+    let is_ready = |cluster: &mut Cluster| {
+        kiroa_protocol::Machine::is_ready(cluster.get_endpoint(0).machine())
+    };
+    let mut cluster = Cluster::create_voting(3);
+    cluster.run_heartbeats(1000);
+    assert!(is_ready(&mut cluster));
+    cluster.advance_time(1000);
+    assert!(!is_ready(&mut cluster), "without heartbeats");
+    cluster.run_heartbeats(100);
+    assert!(is_ready(&mut cluster));
+
+    cluster.nodes[0].deferred_classes = vec![JobClass::Log];
+    cluster.execute_block(cluster.leader.get_committed(), 0, true);
+    cluster.run_heartbeats(1100);
+    assert!(!is_ready(&mut cluster), "with a hung write");
+    cluster.release_jobs(0);
+    cluster.run_heartbeats(100);
+    assert!(is_ready(&mut cluster));
+}
+
+#[test]
 fn p3_promise_reports_the_watermark_of_the_last_leader_although_the_log_lacks_it() {
     let mut cluster = Cluster::create_voting(3);
     cluster.nodes[0].deferred_classes = vec![JobClass::Critical, JobClass::Background];

@@ -296,6 +296,35 @@ fn voter_is_not_demoted_if_a_second_one_has_just_failed() {
 }
 
 #[test]
+fn status_counts_no_voter_whose_disk_hangs() {
+    for (replicas, has_majority) in [("vvvvv", true), ("vvv", false)] {
+        let mut fixture = start_leader(replicas);
+        let set_stalls = |fixture: &mut Fixture, is_stalled| {
+            (1..3).for_each(|index| {
+                fixture.update_replica(index, |it| it.is_log_stalled = is_stalled)
+            });
+        };
+        let count_voting = |fixture: &Fixture| {
+            let standings = (0..replicas.len()).map(|index| fixture.get_standing(index));
+            standings.filter(|&it| it == Some(Standing::Voting)).count()
+        };
+        set_stalls(&mut fixture, true);
+        fixture.run_milliseconds(1900);
+        assert_eq!(count_voting(&fixture), replicas.len());
+        assert_eq!(fixture.coordinator.describe_cluster().problem, None);
+        fixture.run_milliseconds(300);
+        assert_eq!(count_voting(&fixture), replicas.len() - 2);
+        let problem = fixture.coordinator.describe_cluster().problem;
+        let is_unavailable = matches!(problem, Some(ApiError::PartitionUnavailable { .. }));
+        assert_eq!(is_unavailable, !has_majority, "{problem:?}");
+        assert_eq!(fixture.coordinator.find_problem(), None);
+        set_stalls(&mut fixture, false);
+        fixture.run_milliseconds(200);
+        assert!(fixture.is_target_reached());
+    }
+}
+
+#[test]
 fn promoted_replica_is_reported_as_voting_only_once_it_has_the_final_record() {
     let mut fixture = start_leader("vvv");
     fixture.update_replica(2, |it| it.is_log_stalled = true);
