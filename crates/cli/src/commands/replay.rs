@@ -133,7 +133,7 @@ async fn check_chain(
         );
         if let Some(height) = version_2_height {
             bail!(
-                "the block of height {height} has a transaction of rules 2, but this cluster has scheduled only rules 1, so its roots may differ from the chain's. Correct its schedule, or pass --header with the output of `kiroa status --json` for a cluster that you trust, which confirms the rules"
+                "the block of height {height} has a transaction of rules 2, but this cluster has scheduled only rules 1, so its roots may differ from the chain's. Correct its schedule, or confirm it with --rules 1, or with --header and the output of `kiroa status --json` for a cluster that you trust"
             );
         }
         Ok((sources, committed.height + 1..=height))
@@ -189,7 +189,9 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let committed = client.get_committed_header().await?;
-    let is_version_1_assumed = target.check_rules(&client).await?;
+    let is_version_1_assumed = target
+        .check_rules(&client, committed.version.height)
+        .await?;
     let (sources, heights) = check_chain(
         &client,
         sources,

@@ -23,6 +23,10 @@ pub(super) struct TargetArguments {
     /// A lineage covers the genesis and the blocks, but not their results.
     #[arg(long, value_name = "HEX")]
     trusted_lineage: Option<Hash>,
+    /// The chain's rules schedule, such as 1,2@500. Nothing is submitted unless the cluster has it.
+    /// It is required beside --trusted-lineage until the cluster has passed its last scheduled change.
+    #[arg(long, value_name = "SCHEDULE", requires = "trusted_lineage")]
+    rules: Option<Rules>,
 }
 
 pub(super) struct Target {
@@ -30,6 +34,7 @@ pub(super) struct Target {
     pub(super) header_hash: Option<Hash>,
     /// The height and the rules of a header file.
     rules: Option<(u64, RulesDigest)>,
+    stated_rules: Option<Rules>,
 }
 
 impl TargetArguments {
@@ -39,6 +44,7 @@ impl TargetArguments {
                 lineage: self.trusted_lineage,
                 header_hash: self.trusted_header_hash,
                 rules: None,
+                stated_rules: self.rules.clone(),
             });
         };
         let file = Summary::read_header_file(path)?;
@@ -59,6 +65,7 @@ impl TargetArguments {
             lineage: Some(header.version.lineage),
             header_hash: Some(header_hash),
             rules: Some((header.version.height, rules)),
+            stated_rules: None,
         })
     }
 }
@@ -71,12 +78,31 @@ pub(super) fn has_version_2_transaction(block: &Block) -> bool {
 }
 
 impl Target {
-    /// Fails if the cluster would execute a block under other rules than the header file's. Returns
-    /// whether it has the ledger's rules 1 at every height, and no header file confirms that.
-    pub(super) async fn check_rules(&self, client: &Client) -> Result<bool> {
+    /// Fails unless a cluster with `rules` has the stated ones, or has no change above `committed_height`
+    /// that would need them: a lineage does not show the height of a change.
+    fn check_stated_rules(&self, rules: &Rules, committed_height: u64) -> Result<()> {
+        match &self.stated_rules {
+            Some(stated) => ensure!(
+                stated == rules,
+                "--rules is {stated}, but this cluster runs rules {rules}"
+            ),
+            None => ensure!(
+                self.lineage.is_none()
+                    || rules.get_version(committed_height) == rules.get_version(u64::MAX),
+                "this cluster's schedule {rules} has a change above height {committed_height}, and a lineage does not show that the chain has it at the same height. Pass the chain's schedule as --rules, or --header with the output of `kiroa status --json` for a cluster that you trust"
+            ),
+        }
+        Ok(())
+    }
+
+    /// Fails if the cluster could execute a block above `committed_height` under other rules than the
+    /// chain's. Returns whether it has the ledger's rules 1 at every height, and nothing confirms that.
+    pub(super) async fn check_rules(&self, client: &Client, committed_height: u64) -> Result<bool> {
         let runtime = client.get_runtime().await?;
         let Some((height, trusted)) = self.rules else {
-            return Ok(runtime.name == Ledger.name() && runtime.rules == Rules::default());
+            self.check_stated_rules(&runtime.rules, committed_height)?;
+            let is_default = runtime.name == Ledger.name() && runtime.rules == Rules::default();
+            return Ok(is_default && self.stated_rules.is_none());
         };
         let own = runtime.rules.compute_digest(&runtime.name, height);
         ensure!(

@@ -215,24 +215,24 @@ fn replay_without_a_header_file_refuses_transactions_of_rules_that_the_cluster_l
     let (fixture, mut command) = create_lineage_replay("1");
     assert_refused(&mut command, "has a transaction of rules 2");
     assert_eq!(fixture.get_status()["committed_height"], 0);
-    let (_fixture, mut command) = create_lineage_replay(SCHEDULE);
-    run_successfully(&mut command);
+    assert_refused(
+        command.args(["--rules", SCHEDULE]),
+        "this cluster runs rules 1",
+    );
+    let (_fixture, mut command) = create_lineage_replay("1");
+    run_successfully(command.args(["--rules", "1"]));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the replay has committed a wrong root")]
 fn replay_without_a_header_file_commits_no_wrong_root_if_the_change_is_at_another_height() {
-    let (trusted_fixture, mut command) = create_lineage_replay(SCHEDULE);
-    run_successfully(&mut command);
-    let expected = trusted_fixture.get_status();
     let (fixture, mut command) = create_lineage_replay("1,2@10");
-    let is_accepted = command.output().unwrap().status.success();
-    let status = fixture.get_status();
-    // Either a refusal before any commit or the chain's root would be correct.
-    let expected_height = if is_accepted { 10 } else { 0 };
-    assert_eq!(status["committed_height"], expected_height);
-    assert!(
-        !is_accepted || status["state_root"] == expected["state_root"],
-        "known issue: the replay has committed a wrong root"
+    assert_refused(&mut command, "Pass the chain's schedule as --rules");
+    assert_refused(
+        command.args(["--rules", SCHEDULE]),
+        "this cluster runs rules 1,2@10",
     );
+    assert_eq!(fixture.get_status()["committed_height"], 0);
+    let (fixture, mut command) = create_lineage_replay(SCHEDULE);
+    run_successfully(command.args(["--rules", SCHEDULE]));
+    assert_eq!(fixture.get_status()["committed_height"], 10);
 }
