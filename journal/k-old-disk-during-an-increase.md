@@ -31,17 +31,38 @@ a joint record that nothing can cancel.
 **Cost.** If the old voters restart during an increase, commits wait until the new replicas run, or the increase is cancelled. A Rust program of the previous release cannot read a
 `cluster.toml` with `removals`, which it has from a decrease until `wait`.
 
-**What remains.** Under protocol 6, or if it was moved, a leaving replica that the old record lacks is not awaited. A cancelled decrease is then protected only while a new replica is silent too.
-A recovery that gave up replicas is exempt until `wait` has raised `min_tolerance`. Its survivor must restart without hosts that are gone, and a copy of it from that time looks the same.
-In a recovered history, a copy from the middle of a later increase has the same record as well, so it is protected only by `wait`. Copies from before that increase are protected at once.
+## The four cases that this left
 
-Each remaining case is an expected failure in `crates/config/tests/old_disks.rs`, which applies the quorum rule to what the editor writes. None of these fixes has been tried.
+A review of the fix found them, each as an expected failure in `crates/config/tests/old_disks.rs`. All had one cause: an exception to "await every replica that can have a later record".
 
-| test, after `p3_old_disk_` | fix to try | risk |
+| an old disk elected alone | exception | fix |
 |---|---|---|
-| `has_no_quorum_between_a_recovery_and_the_completion_of_the_change` | Let the recovery publish its survivors as the target, and the lost replicas as leaving. Regrowth is then an ordinary increase, and `is_reduced_by_recovery` can go. | The operator must start that increase. While the lost replicas rejoin by themselves, the survivor and its old copy give equal answers, so no rule can separate them. |
-| `from_during_an_increase_has_no_quorum_in_a_recovered_history` | The same. Or store in `cluster.toml` the replicas that the recovery gave up, until `wait`, and exempt only those. | A new key, so only under protocol 7. Histories that were recovered without it need today's rule. |
-| `has_no_quorum_after_a_move_during_an_increase` | Write `removals` for a move too. `remove_replica` omits it as well. | A move often replaces a dead host. If the sole voter restarted before a record of that revision, it would await that host until the increase is cancelled. |
-| `has_no_quorum_after_a_cancelled_decrease_under_protocol_6` | Under protocol 6, refuse an increase while a decrease is incomplete. | A decrease could not be cancelled before the upgrade is complete. Protocol 6 cannot have `removals`. |
+| after a move or removal during an increase | Only a decrease wrote `removals`. | One function makes a replica leave, and writes its revision. |
+| under protocol 6, after a cancelled decrease | A leaving replica without a revision was not awaited. | It counts as removed in the file's own revision, which is an upper bound. That also covers files that `71430b70` has edited. |
+| between a recovery and `wait` | Every record with the lost replicas as learners was exempt. | Only the installed record is, which the first leader replaces at once. |
+| from an increase in a recovered history | Its learners looked like those lost replicas. | The same. |
 
-The first two fixes reverse assertions of `survivor_of_a_recovery_needs_no_lost_replica_but_those_of_a_later_increase`, unless its target names the lost replicas.
+A move often replaces a dead host. A leaving replica stayed a learner until the whole target was verified, so a restart during that copy would have awaited the dead host. While the tolerance rises, the leader now drops a silent leaving learner.
+
+| option | verdict |
+|---|---|
+| Under protocol 6, refuse an increase beside a leaving replica | It forbids the cancellation of a decrease and the replacement of a dead new host, and does not cover existing files. |
+| Let the recovery publish its survivors as the target | It breaks the documented step "start them empty and run `wait`", and partitions can have different numbers of survivors. |
+| Promote the lost replicas only after `wait` | The old disk still elects alone, and the partition has one voter for longer. Only the promise would change. |
+| Store the lost replicas in `cluster.toml`, and exempt those | It fixes the fourth case only. |
+
+**No fix keeps the survivor's restart free.** A survivor that restarts while its lost peers are off, and its old copy after they have rejoined, voted and gone silent, have the same files and get the same answers. If the first
+elects, so does the second. So the restart now waits, as in any increase.
+
+**Tests.** Those of `old_disks.rs`, `p3_copy_of_a_sole_survivor_cannot_elect_before_the_change_is_complete`, `restarted_sole_survivor_continues_after_a_decrease_or_another_recovery` and
+`sole_voter_restarts_during_an_increase_without_a_silent_learner_that_was_moved`. `survivor_of_a_recovery_needs_no_lost_replica_but_those_of_a_later_increase` required the third bug, and is reversed as
+`p3_survivor_of_a_recovery_needs_the_lost_replicas_after_its_first_election`. The test of the third case used the installed record, and now uses its successor. The changes only remove quorums, and the
+Stateright model has no target, so it is unchanged.
+
+**Cost.**
+
+- After a recovery that lowered `min_tolerance`, a restart of the survivors stops commits until the others answer, or the operator runs `set-replicas` or `kiroa recover`. Neither loses a block.
+- Under protocol 6, if the old voters restart during an increase before any leader has recorded the latest revision, they also await a replica that has already left. Cancelling the increase ends that.
+- `removals` now also appears after a move.
+
+**What remains** is inherent. The first election after a recovery cannot await the lost replicas, so a copy of the installed disk passes for the survivor until `wait` has raised `min_tolerance`. A running shard, coordinator or client that knows a later height refuses it.

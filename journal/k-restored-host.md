@@ -16,6 +16,6 @@ with the old bundle. The first must commit, so the second does. Only evidence fr
 **Tests.** `p3_client_with_the_current_bundle_refuses_a_host_that_was_restored_from_before_an_increase` and `test_client_refuses_a_leader_from_before_an_increase_of_the_tolerance`.
 `p3_host_that_was_restored_from_before_an_increase_does_not_lead` shows what remains, and is expected to fail.
 
-A client that found its leader before the restore [does not check it again](n-running-client-accepts-restored-host.md).
+For a client that found its leader before the restore, [the leader makes that check](n-running-client-accepts-restored-host.md).
 
 **Cost.** None: the client already polls that status to find the leader.
