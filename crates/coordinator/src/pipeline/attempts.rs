@@ -161,6 +161,12 @@ impl Attempts {
         (self.planning_jobs.values().min()).map_or(Duration::ZERO, |&since| now - since)
     }
 
+    /// Returns the seed of the newest chain, if the next block will probably join it.
+    pub(super) fn find_growing_chain_seed(&self) -> Option<Hash> {
+        let chain = self.chains.values().next_back();
+        Some(chain.filter(|chain| chain.is_growing())?.assignment().seed)
+    }
+
     /// Returns the attempt whose summaries the plan of `attempt` waits for.
     pub(super) fn find_planning_dependency<'a>(&'a self, attempt: &'a Attempt) -> &'a Attempt {
         let chain = (attempt.live().chain_id).and_then(|id| self.chains.get(&id));

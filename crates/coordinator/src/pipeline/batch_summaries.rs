@@ -124,11 +124,12 @@ impl BatchSummaries {
         self.cache.clear_values();
     }
 
-    /// Keeps the summary in `message`, and starts to compare it with the newest others.
+    /// Keeps the summary in `message`, and if `is_compared`, starts to compare it with the newest others.
     pub(super) fn insert_summary(
         &mut self,
         shard: u16,
         message: BatchSummary,
+        is_compared: bool,
         outbox: &mut Outbox<Coordinator>,
     ) {
         let cache_key = compute_cache_key(&message.run_digest, &message.seed, shard);
@@ -140,7 +141,7 @@ impl BatchSummaries {
         };
         let id = self.next_id;
         self.next_id += 1;
-        if self.job_count < MAX_COMPARISON_JOBS {
+        if is_compared && self.job_count < MAX_COMPARISON_JOBS {
             self.job_count += 1;
             let (summary, older) = (summary.clone(), self.list_newest_batches(&message.seed));
             outbox.run_job(JobClass::Slice { height: u64::MAX }, move || {

@@ -30,6 +30,7 @@ pub(super) struct Chain {
     unsealed: VecDeque<UnsealedBlock>,
     /// The number of `unsealed` blocks that the planner has.
     pushed_count: usize,
+    block_count: u64,
 }
 
 /// Work for a chain's planner: some blocks to add, then some to seal.
@@ -64,6 +65,7 @@ impl Chain {
             window: [base_version].into(),
             unsealed: VecDeque::new(),
             pushed_count: 0,
+            block_count: 0,
         }
     }
 
@@ -82,6 +84,7 @@ impl Chain {
         let read_version = self.find_read_version(tag.session.base_version);
         let read_height = read_version.expect("the block extends the chain").height;
         self.unsealed.push_back(UnsealedBlock { tag, read_height });
+        self.block_count += 1;
         self.window.push_back(tag.session.derive_version());
         let (depth, max_depth) = (self.window.len() - 1, options.lookback_depth as usize);
         match options.overlap {
@@ -94,6 +97,11 @@ impl Chain {
             Overlap::Windows | Overlap::None if depth > max_depth => self.close(),
             Overlap::Windows | Overlap::None => {}
         }
+    }
+
+    /// Returns whether blocks arrive before their parents commit, and can still join this chain.
+    pub(super) fn is_growing(&self) -> bool {
+        self.block_count > 1 && !self.window.is_empty()
     }
 
     /// Admits no further block, so that all can be sealed.
@@ -181,6 +189,20 @@ mod tests {
 
     use super::*;
 
+    fn create_tag(base_version: StateVersion, height: u64) -> Tag {
+        let session = SessionId {
+            height,
+            base_version,
+            block_hash: Hash::ZERO,
+        };
+        let attempt = AttemptId {
+            epoch: 1,
+            sequence: height,
+            plan_hash: Hash::ZERO,
+        };
+        Tag { session, attempt }
+    }
+
     /// Appends and pushes a block for each of `backlogs` at a maximum depth of 2, and returns for
     /// each its read height and the heights that its push sealed.
     fn trace_chain(overlap: Overlap, backlogs: [usize; 5]) -> Vec<(u64, Vec<u64>)> {
@@ -193,18 +215,9 @@ mod tests {
         let mut chain = Chain::new(ChainAssignment::default(), base_version);
         let append_block = |(height, backlog)| {
             let read_height = chain.find_read_version(base_version)?.height;
-            let session = SessionId {
-                height,
-                base_version,
-                block_hash: Hash::ZERO,
-            };
-            let attempt = AttemptId {
-                epoch: 1,
-                sequence: height,
-                plan_hash: Hash::ZERO,
-            };
-            base_version = session.derive_version();
-            chain.append_block(Tag { session, attempt }, backlog, &options);
+            let tag = create_tag(base_version, height);
+            base_version = tag.session.derive_version();
+            chain.append_block(tag, backlog, &options);
             assert!(
                 chain.start_step(|_| None).is_none(),
                 "sealed before the push"
@@ -227,6 +240,27 @@ mod tests {
             (2, vec![3]),
         ];
         assert_eq!(trace_chain(Overlap::Lookback, [100; 5]), expected);
+    }
+
+    #[test]
+    fn p2_only_a_block_outside_every_other_window_is_sealed_without_the_planner() {
+        let options = CoordinatorOptions::default();
+        let mut base_version = StateVersion::default();
+        let mut chain = Chain::new(ChainAssignment::default(), base_version);
+        // The third block is in the window of the fourth.
+        let results = [(1, 1), (2, 1), (3, 3), (4, 1), (5, 1)].map(|(height, backlog)| {
+            let tag = create_tag(base_version, height);
+            base_version = tag.session.derive_version();
+            chain.append_block(tag, backlog, &options);
+            let create_plan = || kiroa_planner::plan_compared_block(&[]);
+            let is_sealed = chain.seal_lone_block(tag, create_plan).is_some();
+            if let Some(step) = chain.start_step(|_| Some(Vec::new())) {
+                chain.finish_step(step.run().0.expect("the planner accepts the block"));
+            }
+            assert_eq!(chain.is_growing(), height > 1);
+            is_sealed
+        });
+        assert_eq!(results, [true, true, false, false, true]);
     }
 
     #[test]

@@ -74,15 +74,21 @@ impl Forecaster {
             && self.has_subscribers()
     }
 
-    /// Announces the seed and `executor` of the next chain, if either has changed.
-    pub(super) fn announce_forecast(&mut self, executor: u16, outbox: &mut Outbox<Coordinator>) {
-        if (self.announced).is_some_and(|it| (it.seed, it.executor) == (self.seed, executor)) {
+    /// Announces the seed and `executor` of the next block, if either has changed. The seed is
+    /// `chain_seed` if that block will probably join a chain, and else that of a new one.
+    pub(super) fn announce_forecast(
+        &mut self,
+        (chain_seed, executor): (Option<Hash>, u16),
+        outbox: &mut Outbox<Coordinator>,
+    ) {
+        let seed = chain_seed.unwrap_or(self.seed);
+        if (self.announced).is_some_and(|it| (it.seed, it.executor) == (seed, executor)) {
             return;
         }
         self.announced = Some(ChainForecast {
             epoch: self.epoch,
             revision: self.announced.map_or(0, |it| it.revision + 1),
-            seed: self.seed,
+            seed,
             executor,
         });
         for &shard in &self.subscribers {
@@ -103,5 +109,16 @@ mod tests {
         let seeds = [(); 7].map(|()| forecaster.take_seed(3));
         let run_lengths = seeds.chunk_by(Hash::eq).map(<[_]>::len);
         assert_eq!(Vec::from_iter(run_lengths), [3, 3, 1]);
+    }
+
+    #[test]
+    fn forecast_has_the_seed_of_a_growing_chain_and_then_the_next_one() {
+        let (mut forecaster, outbox) = (Forecaster::new(1, 2), &mut Outbox::default());
+        let chain_seed = forecaster.take_seed(1);
+        let seeds = [Some(chain_seed), None].map(|chain_seed| {
+            forecaster.announce_forecast((chain_seed, 0), outbox);
+            forecaster.announced.unwrap().seed
+        });
+        assert_eq!(seeds, [chain_seed, forecaster.take_seed(1)]);
     }
 }

@@ -182,7 +182,11 @@ impl Pipeline {
         batch: BatchSummary,
         outbox: &mut Outbox<Coordinator>,
     ) {
-        self.batch_summaries.insert_summary(shard, batch, outbox);
+        // Under a backlog, blocks overlap and need the planner.
+        let is_compared =
+            self.sessions.iter_final().count() < self.options.backlog_per_lookback_block;
+        self.batch_summaries
+            .insert_summary(shard, batch, is_compared, outbox);
     }
 
     pub(crate) fn handle_comparison(&mut self, compared: Compared) {
@@ -526,7 +530,8 @@ impl Pipeline {
             &self.options,
         );
         if let Some(executor) = self.placer.select_executor(&selection, &self.options) {
-            (self.attempts.forecaster).announce_forecast(executor, context.outbox);
+            let chain_seed = self.attempts.find_growing_chain_seed();
+            (self.attempts.forecaster).announce_forecast((chain_seed, executor), context.outbox);
         }
     }
 
