@@ -55,6 +55,14 @@ impl MemoryUsage {
         self.merge_bytes = self.merge_bytes.max(merge_bytes as u64);
     }
 
+    /// Updates a sum over segments, one of which has grown from `old` to `new`.
+    #[inline]
+    pub(crate) fn add_growth(&mut self, old: Self, new: Self) {
+        self.index_bytes += new.index_bytes - old.index_bytes;
+        self.overlay_bytes += new.overlay_bytes - old.overlay_bytes;
+        self.merge_bytes = self.merge_bytes.max(new.merge_bytes);
+    }
+
     /// Returns the sum of all parts but the cache.
     pub fn count_required_bytes(&self) -> u64 {
         self.resident_bytes + self.index_bytes + self.overlay_bytes + self.merge_bytes

@@ -87,6 +87,16 @@ impl PagedSegment {
     pub(crate) fn estimate_index_bytes(header: &SegmentHeader) -> usize {
         size_of::<Self>() + header.bucket_count() * bucket_tree::BYTES_PER_BUCKET
     }
+
+    #[inline]
+    fn measure_memory(&self) -> MemoryUsage {
+        let mut usage = MemoryUsage {
+            index_bytes: (size_of::<Self>() + self.tree.count_bytes()) as u64,
+            ..MemoryUsage::default()
+        };
+        usage.add_overlay(self.overlay.count_bytes());
+        usage
+    }
 }
 
 /// A bucket of a [`PagedTable`]. It is valid until a bucket is split or a segment replaced.
@@ -105,6 +115,8 @@ pub(crate) struct PagedTable {
     segments: Vec<PagedSegment>,
     /// The lowest prefix of each segment.
     first_prefixes: Vec<u64>,
+    /// The sum over `segments`. A block measures it hundreds of times, and a large stripe has 256.
+    segment_usage: MemoryUsage,
     cache: Cache,
 }
 
@@ -115,6 +127,7 @@ impl PagedTable {
             range,
             segments,
             first_prefixes: Vec::new(),
+            segment_usage: MemoryUsage::default(),
             cache: Cache::default(),
         };
         table.index_segments();
@@ -130,6 +143,11 @@ impl PagedTable {
         let ranges = self.segments.iter().map(|segment| segment.header.range());
         assert!(self.range.is_tiled_by(ranges.clone()));
         self.first_prefixes = ranges.map(|range| range.first).collect();
+        self.segment_usage = self.sum_segment_usage();
+    }
+
+    fn sum_segment_usage(&self) -> MemoryUsage {
+        self.segments.iter().map(PagedSegment::measure_memory).sum()
     }
 
     pub(crate) fn range(&self) -> PrefixRange {
@@ -137,15 +155,11 @@ impl PagedTable {
     }
 
     pub(crate) fn measure_memory(&self) -> MemoryUsage {
-        let mut usage = MemoryUsage {
+        debug_assert_eq!(self.segment_usage, self.sum_segment_usage());
+        MemoryUsage {
             cache_bytes: self.cache.count_bytes() as u64,
-            ..MemoryUsage::default()
-        };
-        for segment in &self.segments {
-            usage.index_bytes += (size_of::<PagedSegment>() + segment.tree.count_bytes()) as u64;
-            usage.add_overlay(segment.overlay.count_bytes());
+            ..self.segment_usage
         }
-        usage
     }
 
     /// Lists the segments whose merge would free memory, each with the bytes freed for each written one.

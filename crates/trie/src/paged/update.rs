@@ -130,9 +130,12 @@ impl PagedTable {
         locations: &mut Vec<Location>,
     ) {
         let segment = &mut self.segments[location.segment as usize];
+        let old_usage = segment.measure_memory();
         let chain = &mut segment.tree.get_bucket_mut(location.node).chain;
         let chain_length = segment.overlay.insert_changes(chain, changes);
         self.split_bucket(location, chain_length, locations);
+        let new_usage = self.segments[location.segment as usize].measure_memory();
+        self.segment_usage.add_growth(old_usage, new_usage);
     }
 
     fn split_bucket(
