@@ -2,7 +2,7 @@
 
 use kiroa_types::{Hash, SubtreeRoot};
 
-use super::{BucketReads, Location, PagedTable, Stall, bucket_tree::ROOT};
+use super::{BucketReads, Location, PagedTable, Stall, Stub, bucket_tree::ROOT, sparse::SparseBatch};
 use crate::{
     node::{hash_parent, is_leaf},
     shape::PrefixRange,
@@ -101,15 +101,26 @@ impl PagedTable {
 
     /// Returns the complete levels of the tree, down to `max_level`, in heap order.
     pub(crate) fn compute_top_nodes(&self, max_level: u32) -> Box<[Hash]> {
-        let depths = self
-            .segments
-            .iter()
-            .map(|segment| segment.tree.get_complete_depth());
+        // The loop visits every segment, so it starts all of their cache misses.
+        let depths = self.segments.iter().map(|segment| {
+            segment.tree.prefetch_hash(ROOT);
+            segment.tree.get_complete_depth()
+        });
         let level = depths.fold(self.range.depth + max_level, u32::min) - self.range.depth;
+        let mut batch = SparseBatch::default();
+        for range in (0..1 << level).map(|index| self.range.select_part(level, index)) {
+            let mut push_stub = |range, hash| {
+                (batch.stubs).extend((hash != Hash::ZERO).then(|| Stub::new(range, hash)))
+            };
+            match self.select_segments(range) {
+                indexes if indexes.len() == 1 => push_stub(range, self.hash_range(range)),
+                indexes => (self.segments[indexes].iter())
+                    .for_each(|it| push_stub(it.tree.range(), *it.tree.get_hash(ROOT))),
+            }
+            batch.end_subtree(range);
+        }
         let mut nodes = vec![Hash::ZERO; 1 << level];
-        nodes.extend(
-            (0..1 << level).map(|index| self.hash_range(self.range.select_part(level, index))),
-        );
+        nodes.extend(batch.hash_subtrees());
         for node in (1..1 << level).rev() {
             nodes[node] = hash_parent(&nodes.as_chunks().0[node]);
         }

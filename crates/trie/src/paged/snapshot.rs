@@ -76,7 +76,7 @@ impl Snapshot {
 
 impl PagedTable {
     /// Returns the indexes of the segments that overlap `range`.
-    fn select_segments(&self, range: PrefixRange) -> Range<usize> {
+    pub(super) fn select_segments(&self, range: PrefixRange) -> Range<usize> {
         self.find_segment(range.first)..self.find_segment(range.last()) + 1
     }
 
