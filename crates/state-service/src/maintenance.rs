@@ -193,16 +193,17 @@ impl Maintenance {
                 MaintenanceEvent::SegmentRestored(result)
             });
         }
-        if self
-            .merges
-            .poll_merge(deadlines, || storage.is_merge_urgent(store))
-        {
+        // A merge would take a core and the disk from the hashing of the block that made it due.
+        let is_idle = attempts.count_final_attempts() == 0;
+        if self.merges.poll_merge(deadlines, || match is_idle {
+            true => storage.is_merge_urgent(store),
+            false => storage.is_merge_overdue(store),
+        }) {
             self.run_job(JobClass::Background, |store, storage| {
                 MaintenanceEvent::Merged(run_merge(store, storage))
             });
         }
         let (is_due, log_bytes) = (storage.is_checkpoint_due(), storage.count_log_bytes());
-        let is_idle = attempts.count_final_attempts() == 0;
         if (self.checkpoints).poll_step(deadlines, is_due, log_bytes, is_idle) {
             self.run_job(JobClass::Background, |store, storage| {
                 MaintenanceEvent::CheckpointStepped(storage.step_checkpoint(store))

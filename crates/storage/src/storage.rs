@@ -140,6 +140,8 @@ pub struct Storage {
     checkpoint_due_position: AtomicU64,
     /// Beyond this log position, a paged state needs its next merge.
     merge_due_position: AtomicU64,
+    /// The growth of the log during which a paged state is merged once.
+    merge_cycle_bytes: AtomicU64,
     completed_checkpoint_count: AtomicU64,
     merged_bytes: AtomicU64,
     /// The nominal size of the steps in which repairs have checked files.
@@ -175,12 +177,14 @@ impl Storage {
         salvage: Salvage,
     ) -> Self {
         let due_position = merge::compute_due_position(&manifest.checkpoint, &context.options);
+        let cycle_bytes = merge::compute_cycle_bytes(&manifest.checkpoint, &context.options);
         Self {
             context,
             header_file,
             checkpoint_due_position: due_position.into(),
             completed_checkpoint_count: manifest.completed_count.into(),
             merge_due_position: index.end.into(),
+            merge_cycle_bytes: cycle_bytes.into(),
             merged_bytes: 0.into(),
             checked_bytes: 0.into(),
             checkpoint: Mutex::new(manifest.checkpoint.clone().into()),

@@ -194,6 +194,24 @@ impl Store {
             .expect("no task fails");
     }
 
+    /// Returns whether the overlays exceed their memory by over `tolerance`, a fraction of it.
+    fn has_excess_overlay_bytes(&self, tolerance: f64) -> bool {
+        let usage = self.get_memory_usage();
+        let max_bytes = usage.count_spare_bytes(self.memory_limit.load(Relaxed)) / 2;
+        usage.overlay_bytes > max_bytes + (max_bytes as f64 * tolerance) as u64
+    }
+
+    /// Returns whether [`Self::select_merge`] has a range, and would have one if the overlays had
+    /// the fraction `tolerance` more memory. Only then does it wait for a stripe's lock.
+    pub fn needs_merge(&self, tolerance: f64) -> bool {
+        let has_gain = |stripe: &Stripe| match &stripe.lock_contents().table {
+            StripeTable::Paged(table) => table.list_merge_gains().next().is_some(),
+            StripeTable::Resident(_) => false,
+        };
+        self.has_excess_resident_bytes()
+            || (self.has_excess_overlay_bytes(tolerance) && self.stripes.iter().any(has_gain))
+    }
+
     /// Returns the range whose merge the memory limit needs most, if any. Only then does it wait
     /// for the stripes' locks.
     pub fn select_merge(&self) -> Option<SegmentRange> {
@@ -207,8 +225,7 @@ impl Store {
                 .max_by_key(|&(_, byte_count)| byte_count)?;
             return Some(self.layout.get_stripe_range(index));
         }
-        let usage = self.get_memory_usage();
-        if usage.overlay_bytes <= usage.count_spare_bytes(self.memory_limit.load(Relaxed)) / 2 {
+        if !self.has_excess_overlay_bytes(0.0) {
             return None;
         }
         let mut gains = Vec::new();

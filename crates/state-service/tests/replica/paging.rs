@@ -324,3 +324,20 @@ fn hedge_and_retry_of_a_read_share_its_disk_job() {
     cluster.assert_read_answered(0, &retry);
     assert_eq!(cluster.get_metric(0, "answered_reads"), 1);
 }
+
+#[test]
+fn routine_merge_waits_for_the_commit_unless_it_is_overdue() {
+    for (cycle_bytes, is_overdue) in [(1 << 30, false), (1, true)] {
+        let mut cluster = create_paged_cluster(1);
+        let storage = &mut cluster.options.storage;
+        (storage.min_checkpoint_log_bytes, storage.checkpoint_log_percent) = (cycle_bytes, 1 << 30);
+        cluster.restart_node(0);
+        cluster.run_heartbeats(300);
+        let initial_bytes = cluster.get_metric(0, "merged_bytes");
+        let attempt = cluster.execute_block(cluster.leader.get_committed(), 0, true);
+        let has_merged = cluster.get_metric(0, "merged_bytes") > initial_bytes;
+        assert_eq!(has_merged, is_overdue);
+        cluster.commit_block(&attempt);
+        assert!(cluster.get_metric(0, "merged_bytes") > initial_bytes);
+    }
+}

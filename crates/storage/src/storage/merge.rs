@@ -23,6 +23,14 @@ use crate::{
 /// A paged state is merged once while the log grows by this fraction of its size. A start replays
 /// that much log, and the merges write this multiple of it.
 const PAGED_CYCLE_DIVISOR: u64 = 5;
+/// Routine merges may fall behind by this fraction of a cycle, or of the overlays' memory. That is
+/// about ten blocks of sustained load for 300 million keys. See `journal/paged-latency.md`.
+const MERGE_LAG_TOLERANCE: f64 = 1.0 / 128.0;
+
+/// Returns the growth of the log during which a paged state with `checkpoint` is merged once.
+pub(super) fn compute_cycle_bytes(checkpoint: &Checkpoint, options: &Options) -> u64 {
+    (options.min_checkpoint_log_bytes).max(checkpoint.count_bytes() / PAGED_CYCLE_DIVISOR)
+}
 
 /// Returns the log position at which a checkpoint after `checkpoint` is due.
 pub(super) fn compute_due_position(checkpoint: &Checkpoint, options: &Options) -> u64 {
@@ -63,10 +71,22 @@ impl Storage {
     /// limit, for a segment that failed a read, or because `store` has paged stripes and the log has
     /// grown. Does not block.
     pub fn is_merge_urgent(&self, store: &Store) -> bool {
-        store.select_merge().is_some()
+        self.needs_merge(store, 0.0)
+    }
+
+    /// Returns whether an [urgent](Self::is_merge_urgent) merge cannot wait for the blocks in
+    /// progress to commit. Does not block.
+    pub fn is_merge_overdue(&self, store: &Store) -> bool {
+        self.needs_merge(store, MERGE_LAG_TOLERANCE)
+    }
+
+    fn needs_merge(&self, store: &Store, tolerance: f64) -> bool {
+        let due_position = self.merge_due_position.load(SeqCst);
+        let lag_bytes = self.count_log_bytes().saturating_sub(due_position);
+        let max_lag_bytes = self.merge_cycle_bytes.load(SeqCst) as f64 * tolerance;
+        store.needs_merge(tolerance)
             || self.damage.lock().find_suspect_range().is_some()
-            || (!store.is_resident()
-                && self.count_log_bytes() > self.merge_due_position.load(SeqCst))
+            || (!store.is_resident() && lag_bytes > max_lag_bytes as u64)
     }
 
     /// Returns the number of checkpoints completed since genesis or the last transfer. Does not block.
@@ -327,8 +347,8 @@ impl Storage {
     /// avoids the burst that segments of equal age would cause.
     fn postpone_merge(&self, checkpoint: &Checkpoint, written_bytes: u64) {
         let (total_bytes, log_end) = (checkpoint.count_bytes(), self.count_log_bytes());
-        let min_cycle_bytes = self.context.options.min_checkpoint_log_bytes;
-        let cycle_bytes = min_cycle_bytes.max(total_bytes / PAGED_CYCLE_DIVISOR);
+        let cycle_bytes = compute_cycle_bytes(checkpoint, &self.context.options);
+        self.merge_cycle_bytes.store(cycle_bytes, SeqCst);
         let share = u128::from(cycle_bytes) * u128::from(written_bytes) / u128::from(total_bytes);
         let position = self.merge_due_position.load(SeqCst);
         let position = position.clamp(log_end.saturating_sub(cycle_bytes), log_end);
