@@ -26,7 +26,7 @@ use std::sync::{
 };
 
 use self::{
-    bucket_tree::{Bucket, BucketTree},
+    bucket_tree::{Bucket, BucketTree, ROOT},
     cache::Cache,
     overlay::Overlay,
 };
@@ -41,12 +41,18 @@ pub(crate) use self::{
     update::NodeChange,
 };
 use crate::{
-    MemoryUsage, SegmentFile, SegmentHeader, StoreError, buffer::prefetch_line,
-    segment::IndexEntry, shape::PrefixRange, table::BURST_SIZE,
+    MemoryUsage, SegmentFile, SegmentHeader, StoreError,
+    buffer::{prefetch_line, prefetch_lines},
+    layout::extract_bits,
+    segment::IndexEntry,
+    shape::PrefixRange,
+    table::BURST_SIZE,
 };
 
 /// Weighs the fixed cost of a merge, its file and syncs, as this many written bytes.
 const MERGE_OVERHEAD_BYTES: usize = 256 << 10;
+/// Number of cache lines that a [`PagedSegment`] can overlap.
+const SEGMENT_LINES: usize = size_of::<PagedSegment>().div_ceil(64) + 1;
 
 /// One segment file with its index and overlay.
 #[derive(Debug)]
@@ -178,9 +184,14 @@ impl PagedTable {
     #[inline(always)]
     fn find_segment(&self, prefix: u64) -> usize {
         debug_assert!(self.range.contains(prefix));
-        self.first_prefixes
-            .partition_point(|&first| first <= prefix)
-            - 1
+        // The segments have equal ranges until one of them is divided.
+        let bit_count = self.first_prefixes.len().ilog2();
+        let index = extract_bits(prefix, self.range.depth, bit_count);
+        let next_first = self.first_prefixes.get(index + 1);
+        if self.first_prefixes[index] <= prefix && next_first.is_none_or(|&next| prefix < next) {
+            return index;
+        }
+        (self.first_prefixes).partition_point(|&first| first <= prefix) - 1
     }
 
     #[inline(always)]
@@ -210,16 +221,19 @@ impl PagedTable {
         for burst in items.chunks(BURST_SIZE) {
             let start = locations.len();
             locations.extend(burst.iter().map(|item| {
-                let prefix = get_prefix(item);
-                let segment = self.find_segment(prefix);
-                let (node, range) = self.segments[segment].tree.find_complete_node(prefix);
+                let segment = self.find_segment(get_prefix(item));
+                prefetch_lines::<SEGMENT_LINES, _>(&self.segments[segment..=segment]);
                 Location {
                     segment: segment as u32,
-                    node,
-                    range,
+                    node: ROOT,
+                    range: self.range,
                 }
             }));
             let (locations, mut has_descended) = (&mut locations[start..], true);
+            for (location, item) in locations.iter_mut().zip(burst) {
+                let tree = self.get_tree(*location);
+                (location.node, location.range) = tree.find_complete_node(get_prefix(item));
+            }
             while std::mem::take(&mut has_descended) {
                 for &location in &*locations {
                     self.get_tree(location).prefetch_link(location.node);

@@ -50,6 +50,11 @@ impl PairTree {
         }
     }
 
+    /// Makes room for `branch_count` more branches.
+    pub(crate) fn reserve_branches(&mut self, branch_count: usize) {
+        self.targets.reserve(branch_count);
+    }
+
     /// Makes `node`, which is in an earlier level, a branch. Returns its children.
     #[inline]
     pub(crate) fn add_branch(&mut self, node: u32) -> [u32; 2] {

@@ -330,7 +330,10 @@ fn routine_merge_waits_for_the_commit_unless_it_is_overdue() {
     for (cycle_bytes, is_overdue) in [(1 << 30, false), (1, true)] {
         let mut cluster = create_paged_cluster(1);
         let storage = &mut cluster.options.storage;
-        (storage.min_checkpoint_log_bytes, storage.checkpoint_log_percent) = (cycle_bytes, 1 << 30);
+        (
+            storage.min_checkpoint_log_bytes,
+            storage.checkpoint_log_percent,
+        ) = (cycle_bytes, 1 << 30);
         cluster.restart_node(0);
         cluster.run_heartbeats(300);
         let initial_bytes = cluster.get_metric(0, "merged_bytes");

@@ -161,6 +161,15 @@ impl BucketTree {
         );
     }
 
+    /// Starts to load the hash of `node`, and the link to its parent.
+    #[inline(always)]
+    pub(super) fn prefetch_node(&self, node: u32) {
+        self.prefetch_hash(node);
+        if node >= 2 << self.complete_level {
+            prefetch_line(self.parents.as_ptr().wrapping_add(node as usize / 2));
+        }
+    }
+
     /// Returns the children of `node`, unless it is a bucket.
     #[inline(always)]
     pub(super) fn get_children(&self, node: u32) -> Option<[u32; 2]> {

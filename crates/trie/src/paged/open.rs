@@ -1,17 +1,23 @@
 //! Reading buckets: each is checked against the tree, and the requested part of it is cached.
 
+use std::sync::Arc;
+
 use kiroa_types::{Hash, Key};
 
 use super::{
     BucketReads, Location, PagedTable, Stall, Stub,
     cache::{NO_SLOT, OpenBucket},
     overlay::Chain,
-    sparse::SparseBatch,
+    sparse::{STUBS_PER_BUCKET, SparseBatch},
 };
 use crate::{
     StoreError,
     buckets::MAX_RUN_DEPTH,
-    record::{RecordRef, append_record, compare_keys, merge_changes, unpack_records_into},
+    buffer::prefetch_line,
+    record::{
+        RecordRef, append_record, compare_keys, count_packed_bytes, merge_changes,
+        unpack_records_into,
+    },
     shape::PrefixRange,
     subtree_hasher::hash_borrowed_subtrees,
     table::BURST_SIZE,
@@ -19,6 +25,8 @@ use crate::{
 
 /// Buckets hashed together: enough to fill the lanes, few enough to stay in cache.
 pub(super) const HASHED_BUCKET_COUNT: usize = 32;
+/// The records that a bucket usually has at most, with those of the overlay.
+const BUCKET_RECORDS: usize = 48;
 
 /// A bucket, and the sorted records in it whose keys a call needs. Their values do not matter here.
 pub(super) type Group<'a> = (Location, &'a [RecordRef<'a>]);
@@ -28,7 +36,6 @@ pub(super) fn get_prefix((key, _): &RecordRef<'_>) -> u64 {
 }
 
 /// Stubs that are being replaced by the records under them.
-#[derive(Default)]
 struct Expansion<'a> {
     /// One subtree for each replaced stub.
     batch: SparseBatch<'a>,
@@ -155,10 +162,20 @@ impl PagedTable {
                     .iter()
                     .any(has_key)
                 {
-                    self.request_bucket(location, reads);
+                    if closed_groups.is_empty() {
+                        closed_groups.reserve(groups.len());
+                    }
+                    // A request counts a reference to the file.
+                    prefetch_line(
+                        Arc::as_ptr(&self.segments[location.segment as usize].file).cast::<u8>(),
+                    );
                     closed_groups.push((location, keys));
                 }
             }
+        }
+        reads.reserve_requests(closed_groups.len());
+        for &(location, _) in &closed_groups {
+            self.request_bucket(location, reads);
         }
         reads.check_completed()?;
         Ok(closed_groups)
@@ -212,8 +229,12 @@ impl PagedTable {
         reads: &BucketReads,
     ) -> Result<ExpandedBuckets, StoreError> {
         self.prefetch_chains(groups);
-        let (mut expansion, mut scratch) = (Expansion::default(), Vec::new());
-        expansion.records.reserve(48 * groups.len());
+        let mut expansion = Expansion {
+            batch: SparseBatch::with_capacity(groups.len()),
+            records: Vec::with_capacity(BUCKET_RECORDS * groups.len()),
+            runs: Vec::with_capacity(STUBS_PER_BUCKET * groups.len()),
+        };
+        let mut scratch = Vec::with_capacity(BUCKET_RECORDS);
         for &(location, keys) in groups {
             let start = expansion.records.len();
             self.collect_bucket(location, reads, &mut scratch, &mut expansion.records)?;
@@ -242,7 +263,9 @@ impl PagedTable {
             stub.hash = hash;
         }
         let mut subtrees = batch.subtrees.iter().zip(batch.hash_subtrees()).peekable();
-        let (mut stubs, mut packed_records) = (Vec::with_capacity(batch.stubs.len()), Vec::new());
+        let mut stubs = Vec::with_capacity(batch.stubs.len());
+        let record_bytes = batch.records.iter().copied().map(count_packed_bytes).sum();
+        let mut packed_records = Vec::with_capacity(record_bytes);
         let mut ends = Vec::with_capacity(groups.len());
         for &(location, _) in groups {
             let mut closed = None;

@@ -2,7 +2,7 @@
 
 use super::bucket_tree::reserve_items;
 use crate::{
-    buffer::prefetch_lines,
+    buffer::{prefetch_line, prefetch_lines},
     record::{Record, RecordRef, ValuePool, compare_keys},
     shape::PrefixRange,
 };
@@ -54,6 +54,12 @@ impl Overlay {
         index
             .inspect(|&index| prefetch_lines::<2, _>(&self.entries[index..=index]))
             .is_some()
+    }
+
+    /// Starts to load the memory of the next new entry.
+    #[inline(always)]
+    pub(super) fn prefetch_end(&self) {
+        prefetch_line(self.entries.as_ptr_range().end);
     }
 
     /// Returns `chain` without its first entry.

@@ -2,7 +2,9 @@
 
 use kiroa_types::{Hash, SubtreeRoot};
 
-use super::{BucketReads, Location, PagedTable, Stall, Stub, bucket_tree::ROOT, sparse::SparseBatch};
+use super::{
+    BucketReads, Location, PagedTable, Stall, Stub, bucket_tree::ROOT, sparse::SparseBatch,
+};
 use crate::{
     node::{hash_parent, is_leaf},
     shape::PrefixRange,

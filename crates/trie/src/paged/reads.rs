@@ -1,6 +1,6 @@
 //! The reads from files that one call needs. They happen between its attempts, without a lock.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use super::{PagedSegment, bucket_tree::Bucket};
 use crate::{ReadCounts, SegmentFile, SegmentRead, SegmentReader, StoreError};
@@ -35,7 +35,7 @@ struct Request {
 #[derive(Default)]
 pub(crate) struct BucketReads {
     /// Indexes of `requests`.
-    runs: HashMap<RunId, usize>,
+    runs: foldhash::HashMap<RunId, usize>,
     requests: Vec<Request>,
     /// The number of leading `requests` that were read.
     completed_count: usize,
@@ -49,6 +49,13 @@ impl BucketReads {
 
     pub(crate) fn count_requested_bytes(&self) -> usize {
         self.requests.last().map_or(0, |last| last.target.end)
+    }
+
+    /// Makes room for `request_count` requests in all.
+    pub(super) fn reserve_requests(&mut self, request_count: usize) {
+        let added_count = request_count.saturating_sub(self.requests.len());
+        self.runs.reserve(added_count);
+        self.requests.reserve(added_count);
     }
 
     /// Requests the records of `bucket`, unless an earlier call did.

@@ -27,6 +27,8 @@ use crate::{
 const RECORDS_TAG: u8 = 0;
 const STUB_TAG: u8 = 1;
 const BRANCH_TAG: u8 = 2;
+/// About the size of an encoded bucket with one record.
+const ENCODED_BUCKET_BYTES: usize = 240;
 
 fn encode_subtree(
     range: PrefixRange,
@@ -77,7 +79,10 @@ pub(crate) struct SharedBucket<'a> {
 impl<'a> SharedBuckets<'a> {
     /// Decodes the buckets before the first malformed one.
     pub(crate) fn decode(mut bytes: &'a [u8]) -> Self {
-        let mut buckets = Self::default();
+        let mut buckets = Self {
+            batch: SparseBatch::with_capacity(bytes.len() / ENCODED_BUCKET_BYTES),
+            ..Self::default()
+        };
         while buckets.decode_bucket(&mut bytes).is_some() {}
         buckets
     }
@@ -163,7 +168,8 @@ fn intersect_stubs(mut left: &[Stub], mut right: &[Stub], stubs: &mut Vec<Stub>)
 impl PagedTable {
     /// Encodes the buckets that were read in order to open `keys`.
     pub(crate) fn export_buckets(&self, keys: &OpenKeys<'_>) -> Vec<u8> {
-        let (mut bytes, mut records) = (Vec::new(), Vec::new());
+        let mut bytes = Vec::with_capacity(ENCODED_BUCKET_BYTES * keys.read_groups.len());
+        let mut records = Vec::new();
         for &(location, _) in &keys.read_groups {
             let bucket = self.cache.get_bucket(self.get_bucket(location).slot);
             let bucket = bucket.expect("an open key's bucket is cached");
@@ -187,8 +193,9 @@ impl PagedTable {
         let (mut stubs, mut packed_records, mut imported_count) = (Vec::new(), Vec::new(), 0);
         for burst in buckets.chunks(BURST_SIZE) {
             let locations = self.locate_buckets(burst, |bucket| bucket.range.first);
-            for location in &locations {
-                self.get_tree(*location).prefetch_hash(location.node);
+            for &location in &locations {
+                self.get_tree(location).prefetch_hash(location.node);
+                self.cache.prefetch_slot(self.get_bucket(location).slot);
             }
             for (location, shared) in locations.into_iter().zip(burst) {
                 let hash = self.get_tree(location).get_hash(location.node);

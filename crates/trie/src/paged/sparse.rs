@@ -10,6 +10,9 @@ use crate::{
     subtree_hasher::hash_borrowed_subtrees,
 };
 
+/// The stubs that an open bucket with one requested record usually has at most.
+pub(super) const STUBS_PER_BUCKET: usize = 7;
+
 /// The hash of the records in a range. The log stores it in this form.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -56,6 +59,15 @@ pub(super) struct SparseBatch<'a> {
 }
 
 impl SparseBatch<'_> {
+    /// Makes room for `bucket_count` usual open buckets.
+    pub(super) fn with_capacity(bucket_count: usize) -> Self {
+        Self {
+            records: Vec::with_capacity(2 * bucket_count),
+            stubs: Vec::with_capacity(STUBS_PER_BUCKET * bucket_count),
+            subtrees: Vec::with_capacity(bucket_count),
+        }
+    }
+
     /// Makes the records and stubs that were appended since the last call the subtree at `range`.
     #[inline]
     pub(super) fn end_subtree(&mut self, range: PrefixRange) {
@@ -72,10 +84,14 @@ impl SparseBatch<'_> {
     /// Returns the root of each subtree.
     pub(super) fn hash_subtrees(&self) -> Vec<Hash> {
         let mut tree = PairTree::new(self.subtrees.len());
-        let mut level: Vec<_> = self.subtrees.iter().cloned().zip(0..).collect();
-        let mut next_level = Vec::with_capacity(2 * level.len());
+        tree.reserve_branches(self.stubs.len() + self.subtrees.len());
+        let [mut level, mut next_level] =
+            [(); 2].map(|()| Vec::with_capacity(3 * self.subtrees.len()));
+        level.extend(self.subtrees.iter().cloned().zip(0..));
         let mut stub_targets = vec![0; self.stubs.len()];
-        let (mut runs, mut run_targets) = (Vec::new(), Vec::new());
+        let run_count = self.records.len().min(2 * self.subtrees.len());
+        let (mut runs, mut run_targets) =
+            (Vec::with_capacity(run_count), Vec::with_capacity(run_count));
         while !level.is_empty() {
             for (span, target) in level.drain(..) {
                 match &self.stubs[span.stubs.clone()] {

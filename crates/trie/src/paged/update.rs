@@ -91,6 +91,11 @@ impl PagedTable {
         );
         let (mut stubs, mut packed_records) = (Vec::new(), Vec::new());
         for burst in groups.chunks(BURST_SIZE) {
+            for &(location, _) in burst {
+                let segment = &self.segments[location.segment as usize];
+                segment.tree.prefetch_node(location.node);
+                segment.overlay.prefetch_end();
+            }
             self.prefetch_buckets(burst);
             self.prefetch_chains(burst);
             let start = locations.len();
@@ -201,10 +206,7 @@ impl PagedTable {
     }
 
     fn hash_cached_buckets(&mut self, locations: &[Location], node_changes: &mut Vec<NodeChange>) {
-        let mut batch = SparseBatch::default();
-        for &location in locations {
-            self.get_tree(location).prefetch_hash(location.node);
-        }
+        let mut batch = SparseBatch::with_capacity(locations.len());
         for &location in locations {
             let bucket = self.cache.get_bucket(self.get_bucket(location).slot);
             let bucket = bucket.expect("a changed bucket is cached");
@@ -240,8 +242,8 @@ impl PagedTable {
             .filter(|location| location.node != ROOT)
             .map(create_node)
             .collect();
-        let (mut next_level, mut parents, mut dense_nodes) =
-            (Vec::with_capacity(level.len()), Vec::new(), Vec::new());
+        let mut next_level = Vec::with_capacity(level.len());
+        let (mut parents, mut dense_nodes) = (Vec::with_capacity(level.len()), Vec::new());
         let max_depth = buckets.iter().map(|location| location.range.depth).max();
         for depth in (self.range.depth..max_depth.unwrap_or(0)).rev() {
             for mut node in level.drain(..) {
