@@ -12,6 +12,9 @@ use crate::ShardOptions;
 
 /// The hedge delay is this multiple of the smoothed read latency.
 const LATENCY_MULTIPLE: u32 = 4;
+/// Nor is it shorter than this multiple of the latency of the read's own partition. If all of its
+/// disks are slow, it would otherwise get the hedges that the other partitions' reads have earned.
+const PARTITION_LATENCY_MULTIPLE: u32 = 2;
 /// Multiplies the delay before a replica is asked again. The link layer already resends late
 /// frames, so this helps only if the replica refused or restarted.
 const REPEAT_MULTIPLE: u32 = 4;
@@ -31,6 +34,8 @@ pub(crate) struct HedgePolicy {
     pub(crate) min_delay: Duration,
     max_delay: Duration,
     smoothed_latency: Duration,
+    /// The smoothed latency of each partition that has answered.
+    partition_latencies: BTreeMap<u16, Duration>,
     /// The time that recent answers took, without the bound of `smoothed_latency`.
     answer_time: Duration,
     credit_keys: isize,
@@ -45,6 +50,7 @@ impl HedgePolicy {
             min_delay: options.min_hedge_delay,
             max_delay: options.max_hedge_delay,
             smoothed_latency: Duration::ZERO,
+            partition_latencies: BTreeMap::new(),
             answer_time: Duration::ZERO,
             credit_keys: options.initial_hedge_credit_keys as isize,
             max_credit_keys: options.initial_hedge_credit_keys as isize * MAX_CREDIT_MULTIPLE,
@@ -66,8 +72,19 @@ impl HedgePolicy {
             .min(self.credit_keys + key_count as isize);
     }
 
-    fn record_latency(&mut self, latency: Duration) {
-        self.smoothed_latency = (self.smoothed_latency * 15 + latency.min(self.max_delay)) / 16;
+    fn record_latency(&mut self, partition: u16, latency: Duration) {
+        let latency = latency.min(self.max_delay);
+        self.smoothed_latency = (self.smoothed_latency * 15 + latency) / 16;
+        let smoothed = self.partition_latencies.entry(partition);
+        let smoothed = smoothed.or_insert(self.smoothed_latency);
+        *smoothed = (*smoothed * 7 + latency) / 8;
+    }
+
+    /// Returns the delay before a read of `partition` is hedged, times `multiple`.
+    fn get_partition_delay(&self, partition: u16, multiple: u32) -> Duration {
+        let latency = self.partition_latencies.get(&partition).copied();
+        let delay = latency.unwrap_or_default() * PARTITION_LATENCY_MULTIPLE;
+        (delay.saturating_mul(multiple).min(self.max_delay)).max(self.get_delay(multiple))
     }
 
     /// Returns the delay before backoff.
@@ -298,7 +315,7 @@ impl PartitionRead {
                 [_] => waiting_since,
                 _ => self.requests[usize::from(retry)].1,
             };
-            policy.record_latency(now.saturating_sub(start));
+            policy.record_latency(self.partition, now.saturating_sub(start));
         }
         let (position, sent_at) = self.requests[usize::from(retry)];
         policy.record_progress(now, self.get_node(position));
@@ -327,7 +344,7 @@ impl PartitionRead {
         }
         Some(
             self.deferred_until
-                .max(waiting_since + policy.get_delay(multiple)),
+                .max(waiting_since + policy.get_partition_delay(self.partition, multiple)),
         )
     }
 }
@@ -384,6 +401,28 @@ mod tests {
             }
             assert_eq!(read.requests.len() > 1, is_hedged);
         }
+    }
+
+    #[test]
+    fn reads_of_a_partition_that_is_always_slow_are_not_hedged_at_their_usual_latency() {
+        let mut policy = HedgePolicy::new(&ShardOptions::default());
+        let latencies =
+            Vec::from_iter([15; 15].into_iter().chain([170]).map(Duration::from_millis));
+        for (partition, &latency) in (0..16).zip(&latencies).cycle().take(16 * 10) {
+            policy.record_latency(partition, latency);
+        }
+        let members = PartitionReplicas {
+            voters: vec![0, 1, 2],
+            learners: Vec::new(),
+        };
+        let [fast_delay, slow_delay] = [0, 15].map(|partition| {
+            let keys = KeyList::from_keys(&[Hash::ZERO]);
+            let mut read = PartitionRead::new(partition, keys, &members, &[], 0);
+            read.start_timer(Timestamp::ZERO);
+            read.start_initial_requests(Timestamp::ZERO, &BTreeSet::new(), false);
+            read.get_deadline(&policy).unwrap()
+        });
+        assert!(fast_delay < latencies[15] && latencies[15] < slow_delay);
     }
 
     #[test]
