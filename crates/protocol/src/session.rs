@@ -94,6 +94,18 @@ pub enum Body {
         /// The slices whose first host sends no summary.
         summarized_slices: Vec<u16>,
     },
+    /// Replaces [`Self::ReadRequest`] from protocol 7 on, for a replica that has sent a
+    /// [`Message::KeySubscription`](crate::Message::KeySubscription).
+    PagedReadRequest {
+        /// Identifies the request within the attempt.
+        id: ReadId,
+        /// The version to read.
+        version: StateVersion,
+        /// The keys whose values the reply has.
+        keys: KeyList,
+        /// The keys that the slice only credits. They only fill a cache.
+        credited_keys: KeyList,
+    },
 }
 
 /// A run outside any session. The shard derives its digest and verifies its signatures, which needs
@@ -201,7 +213,9 @@ impl Body {
             Self::Summary { slice, .. } => ("summary", [*slice, 0, 0]),
             Self::Program { slice, .. } => ("program", [*slice, 0, 0]),
             Self::Failed { slice, .. } => ("failed", [*slice, 0, 0]),
-            Self::ReadRequest { id, .. } | Self::StoredReadRequest { id, .. } => {
+            Self::ReadRequest { id, .. }
+            | Self::PagedReadRequest { id, .. }
+            | Self::StoredReadRequest { id, .. } => {
                 ("read_request", [id.slice, 0, id.retry.into()])
             }
             Self::ReadReply { id, .. } => ("read_reply", [id.slice, 0, id.retry.into()]),
@@ -228,6 +242,11 @@ impl Body {
             | Self::Dependency { payload: bytes, .. } => bytes.len(),
             Self::Failed { .. } | Self::Verified { .. } | Self::StoredReadRequest { .. } => 0,
             Self::ReadRequest { keys, .. } => keys.as_bytes().len(),
+            Self::PagedReadRequest {
+                keys,
+                credited_keys,
+                ..
+            } => keys.as_bytes().len() + credited_keys.as_bytes().len(),
             Self::ReadReply { values, .. } => {
                 values.as_ref().map_or(0, |values| values.as_bytes().len())
             }

@@ -106,7 +106,20 @@ impl Scope<'_> {
 
     fn send_read(&mut self, peer: NodeId, id: ReadId, read: &PartitionRead) {
         let (version, keys) = (self.live.read_version, read.keys.clone());
-        self.send_body(peer, Body::ReadRequest { id, version, keys });
+        let is_subscribed = self.environment.key_subscribers.contains(&peer);
+        let body = match read.credited_keys.clone().filter(|_| is_subscribed) {
+            Some(credited_keys) => {
+                self.environment.counters.paged_reads += 1;
+                Body::PagedReadRequest {
+                    id,
+                    version,
+                    keys,
+                    credited_keys,
+                }
+            }
+            None => Body::ReadRequest { id, version, keys },
+        };
+        self.send_body(peer, body);
     }
 
     /// Lets the subscribed replicas of `read` open `changed` while the slice executes, so that a
@@ -115,6 +128,9 @@ impl Scope<'_> {
     fn send_changed_keys(&mut self, read: &PartitionRead, changed: &ChangedKeys) {
         let (environment, height) = (&self.environment, self.live.session.height);
         let reader = (read.get_target(0)).filter(|it| environment.key_subscribers.contains(it));
+        if reader.is_some() && read.credited_keys.is_some() {
+            return;
+        }
         for peer in read.iter_nodes() {
             if environment.key_subscribers.contains(&peer)
                 && reader.is_none_or(|reader| reader == peer)
@@ -599,9 +615,13 @@ impl Attempt {
                 let deadline = scope.now + environment.hedge_policy.min_delay;
                 state.retention_wait.add_replicas(replicas, deadline);
             }
-            scope.start_read(slice, &mut read, stored, self.is_parent_committed);
             let changed = completion.changed_keys.get(usize::from(partition));
-            if let Some(changed) = changed.filter(|_| stored.is_none()) {
+            let changed = changed.filter(|_| stored.is_none());
+            read.credited_keys = changed
+                .filter(|_| scope.outbox.get_protocol_version() >= 7)
+                .and_then(|it| it.select_keys(true));
+            scope.start_read(slice, &mut read, stored, self.is_parent_committed);
+            if let Some(changed) = changed {
                 scope.send_changed_keys(&read, changed);
             }
             state.reads.push(read);

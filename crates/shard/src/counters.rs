@@ -17,6 +17,7 @@ kiroa_protocol::define_counters! {
     serial_request_bytes: "Bytes of the requests that it started as a serial executor.",
     short_requests: "Requests that it started as a serial executor with a template that it had before.",
     template_misses: "Requests whose template it lacked as a serial executor, and asked for.",
+    paged_reads: "Read requests that also had the credited keys, for a paged replica.",
     read_hedges: "Read requests repeated after a refusal, an unreachable replica or a delay.",
     failed_slices: "Slices given up because of an invalid input or a missing batch.",
     unexpected_messages: "Messages dropped because of their kind or their sender.",

@@ -100,6 +100,8 @@ impl HedgePolicy {
 pub(crate) struct PartitionRead {
     partition: u16,
     pub(crate) keys: KeyList,
+    /// The keys that the slice only credits, if a paged replica gets them with each request.
+    pub(crate) credited_keys: Option<KeyList>,
     /// The partition's replicas, in order of preference.
     replicas: Vec<u16>,
     /// Indexed by `retry`: the position in `replicas` and the send time.
@@ -138,6 +140,7 @@ impl PartitionRead {
             partition,
             values: keys.is_empty().then(ValueList::default),
             keys,
+            credited_keys: None,
             replicas,
             requests: Vec::new(),
             waiting_since: None,

@@ -82,7 +82,7 @@ fn corrupt_content(mut body: Body) -> Body {
             altered.last_mut().into_iter().for_each(|byte| *byte ^= 1);
             *bytes = altered.into();
         }
-        Body::ReadRequest { keys, .. } => {
+        Body::ReadRequest { keys, .. } | Body::PagedReadRequest { keys, .. } => {
             *keys = KeyList::from_keys(&keys.as_keys().iter().rev().copied().collect::<Vec<_>>());
         }
         Body::StoredReadRequest { digest, .. } => digest.0[0] ^= 1,
@@ -109,6 +109,9 @@ fn break_shape(mut body: Body) -> Body {
             *bytes = UNDECODABLE_BYTES;
         }
         Body::StoredReadRequest { read_count, .. } => *read_count = u32::MAX,
+        Body::PagedReadRequest { credited_keys, .. } => {
+            *credited_keys = KeyList::from_keys(&[Hash::ZERO, Hash([0xff; 32])])
+        }
         Body::ReadRequest { .. } | Body::Failed { .. } | Body::Verified { .. } => {}
     }
     body
@@ -125,6 +128,7 @@ fn set_slice(mut body: Body, index: u16) -> Body {
         | Body::Verified { slice, .. }
         | Body::Dependency { source: slice, .. } => *slice = index,
         Body::ReadRequest { id, .. }
+        | Body::PagedReadRequest { id, .. }
         | Body::StoredReadRequest { id, .. }
         | Body::ReadReply { id, .. } => id.slice = index,
         Body::Output(output) => output.slice = index,

@@ -96,10 +96,11 @@ impl DiskReads {
         read: Read,
     ) -> Option<DiskReadJob> {
         let keys = read.keys().clone();
+        let cursor = KeyCursor::new(keys.clone(), read.credited_keys().clone());
         let has_job = self.reads.contains_key(keys.as_bytes());
         let reads = self.reads.entry(keys.as_bytes().clone()).or_default();
         reads.push((key, read));
-        DiskReadJob::new(chain, KeyCursor::new(keys), reads).filter(|_| !has_job)
+        DiskReadJob::new(chain, cursor, reads).filter(|_| !has_job)
     }
 
     /// Returns the next job for the keys of `result`, or else the reads that waited for them.

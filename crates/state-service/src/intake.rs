@@ -124,10 +124,20 @@ impl Intake {
     ) -> Result {
         match self.attempts.admit_message(shard, envelope) {
             Some((live, Body::ReadRequest { id, version, keys })) => {
-                let tag = live.get_tag();
-                self.contributions.insert_read_keys(tag, id.slice, &keys);
-                let (chain, read) = (slot.get_readable_chain(), Read::new(shard, id, keys));
-                (self.reads).handle_request(chain, (version, tag), live.read_version, read);
+                self.handle_read(&live, version, Read::new(shard, id, keys), slot)
+            }
+            Some((
+                live,
+                Body::PagedReadRequest {
+                    id,
+                    version,
+                    keys,
+                    credited_keys,
+                },
+            )) => {
+                self.review_subscription(now, shard, slot);
+                let read = Read::new(shard, id, keys).with_credited_keys(credited_keys);
+                self.handle_read(&live, version, read, slot)
             }
             Some((
                 live,
@@ -187,6 +197,26 @@ impl Intake {
         Ok(())
     }
 
+    fn handle_read(
+        &mut self,
+        live: &LiveAttempt,
+        version: StateVersion,
+        read: Read,
+        slot: &StateSlot,
+    ) {
+        let (tag, chain) = (live.get_tag(), slot.get_readable_chain());
+        (self.contributions).insert_read_keys(tag, read.id().slice, read.keys());
+        (self.reads).handle_request(chain, (version, tag), live.read_version, read);
+    }
+
+    /// Keeps or cancels the subscription to `shard`, which has sent keys to open.
+    fn review_subscription(&mut self, now: Timestamp, shard: NodeId, slot: &StateSlot) {
+        match slot.get_loaded().is_some_and(|state| !state.is_resident()) {
+            true => self.subscriptions.postpone_request(now, shard),
+            false => (self.actions).push(IntakeAction::SetSubscription(shard, false)),
+        }
+    }
+
     /// Handles the `keys` that `shard` may change at `height`.
     pub(crate) fn handle_keys(
         &mut self,
@@ -196,14 +226,9 @@ impl Intake {
         keys: KeyList,
         slot: &mut StateSlot,
     ) {
-        match slot.get_loaded_mut() {
-            Some(state) if !state.is_resident() => {
-                self.subscriptions.postpone_request(now, shard);
-                state.open_buckets(height, OpenInput::from_keys(keys));
-            }
-            _ => self
-                .actions
-                .push(IntakeAction::SetSubscription(shard, false)),
+        self.review_subscription(now, shard, slot);
+        if let Some(state) = slot.get_loaded_mut() {
+            state.open_buckets(height, OpenInput::from_keys(keys));
         }
     }
 

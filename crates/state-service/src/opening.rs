@@ -29,14 +29,17 @@ const KEYS_PER_JOB: usize = 2048;
 /// The part of a list of keys that no job has opened yet.
 pub(crate) struct KeyCursor {
     keys: KeyList,
+    /// It opens these too.
+    other_keys: KeyList,
     /// `None` before the first job. Sorted, so that the keys of one bucket share a job.
     remaining_keys: Option<Vec<Key>>,
 }
 
 impl KeyCursor {
-    pub(crate) fn new(keys: KeyList) -> Self {
+    pub(crate) fn new(keys: KeyList, other_keys: KeyList) -> Self {
         Self {
             keys,
+            other_keys,
             remaining_keys: None,
         }
     }
@@ -57,7 +60,7 @@ impl KeyCursor {
         height: u64,
     ) -> Result<Bytes, StoreError> {
         let keys = self.remaining_keys.get_or_insert_with(|| {
-            let mut keys = self.keys.as_keys().to_vec();
+            let mut keys = [self.keys.as_keys(), self.other_keys.as_keys()].concat();
             if keys.len() > KEYS_PER_JOB {
                 keys.sort_unstable_by_key(Key::get_prefix);
             }
@@ -79,7 +82,7 @@ pub(crate) enum OpenInput {
 
 impl OpenInput {
     pub(crate) fn from_keys(keys: KeyList) -> Self {
-        Self::Keys(KeyCursor::new(keys))
+        Self::Keys(KeyCursor::new(keys, KeyList::default()))
     }
 
     fn get_bytes(&self) -> &Bytes {

@@ -35,6 +35,8 @@ pub(crate) struct Read {
     shard: NodeId,
     id: ReadId,
     keys: KeyList,
+    /// A paged store opens these together with `keys`.
+    credited_keys: KeyList,
     /// The values at another version than the read's.
     prefetched: Option<Box<PrefetchedValues>>,
 }
@@ -45,8 +47,28 @@ impl Read {
             shard,
             id,
             keys,
+            credited_keys: KeyList::default(),
             prefetched: None,
         }
+    }
+
+    pub(crate) fn with_credited_keys(self, credited_keys: KeyList) -> Self {
+        Self {
+            credited_keys,
+            ..self
+        }
+    }
+
+    pub(crate) fn id(&self) -> ReadId {
+        self.id
+    }
+
+    pub(crate) fn credited_keys(&self) -> &KeyList {
+        &self.credited_keys
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.keys.as_bytes().len() + self.credited_keys.as_bytes().len()
     }
 
     pub(crate) fn shard(&self) -> NodeId {
@@ -68,7 +90,7 @@ impl Read {
 }
 
 fn count_bytes(reads: &[Read]) -> usize {
-    reads.iter().map(|read| read.keys.as_bytes().len()).sum()
+    reads.iter().map(Read::count_bytes).sum()
 }
 
 pub(crate) struct ReadJob {
@@ -220,7 +242,7 @@ impl Reads {
         read: Read,
     ) {
         self.pending_count += 1;
-        self.pending_bytes += read.keys.as_bytes().len();
+        self.pending_bytes += read.count_bytes();
         // Parked reads wait for the lowest block, so they must leave room for its reads.
         let is_readable = chain.is_some_and(|chain| check_readable(chain, key.0) == Ok(true));
         let factor = 1 + usize::from(is_readable);

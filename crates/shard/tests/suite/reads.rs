@@ -41,7 +41,7 @@ fn take_requests(cluster: &mut Cluster) -> Vec<(u16, ReadId)> {
                     partition: 0,
                     replica,
                 },
-                Some((_, Body::ReadRequest { id, .. })),
+                Some((_, Body::ReadRequest { id, .. } | Body::PagedReadRequest { id, .. })),
             ) => {
                 requests.push((replica, *id));
                 false
@@ -222,7 +222,12 @@ fn check_opened_keys(subscriptions: &[(u16, bool)], expected: &[(u16, Vec<u8>)])
     cluster.run_shards();
     let sent = (cluster.packets.iter()).filter_map(|packet| match &packet.message {
         Message::OpenKeys { height: 2, keys } => Some((packet.to, keys.as_keys().to_vec())),
-        _ => None,
+        _ => match packet.get_content()? {
+            (_, Body::PagedReadRequest { credited_keys, .. }) => {
+                Some((packet.to, credited_keys.as_keys().to_vec()))
+            }
+            _ => None,
+        },
     });
     let sent = Vec::from_iter(sent);
     let derive_keys = |(replica, indexes): &(u16, Vec<u8>)| {
@@ -231,6 +236,8 @@ fn check_opened_keys(subscriptions: &[(u16, bool)], expected: &[(u16, Vec<u8>)])
         (get_replica(*replica), Vec::from_iter(keys))
     };
     assert_eq!(sent, Vec::from_iter(expected.iter().map(derive_keys)));
+    let reader_packets = cluster.packets.iter().filter(|it| it.to == get_replica(0));
+    assert_eq!(reader_packets.count(), 1);
     assert_eq!(take_requests(&mut cluster)[0].0, 0);
 }
 

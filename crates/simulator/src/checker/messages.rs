@@ -66,9 +66,10 @@ impl Checker {
     pub(crate) fn record_read_request(&mut self, from: NodeId, to: NodeId, envelope: &Envelope) {
         let (tag, body) = envelope.inspect_content();
         let (id, version, keys) = match body {
-            Body::ReadRequest { id, version, keys } => {
-                (id, version, RequestedKeys::Listed(keys.clone()))
-            }
+            Body::ReadRequest { id, version, keys }
+            | Body::PagedReadRequest {
+                id, version, keys, ..
+            } => (id, version, RequestedKeys::Listed(keys.clone())),
             Body::StoredReadRequest {
                 id,
                 version,

@@ -92,7 +92,9 @@ fn describe_message(message: &Message) -> String {
                 }
                 Body::Output(output) => format!("slice {}", output.slice),
                 Body::Failed { slice, failure } => format!("slice {slice} {failure:?}"),
-                Body::ReadRequest { id, .. } => format!("{id:?}"),
+                Body::ReadRequest { id, .. } | Body::PagedReadRequest { id, .. } => {
+                    format!("{id:?}")
+                }
                 Body::StoredReadRequest { id, digest, .. } => format!("{id:?} of keys {digest}"),
                 Body::ReadReply { id, values, .. } => {
                     format!("{id:?} {:?}", values.as_ref().map(|values| values.len()))

@@ -46,7 +46,7 @@ const REQUIRED_COUNTERS: &str = "
     recovery.copy recovery.interrupted recovery.lost_block recovery.published recovery.repeated
     check.recovery_keeps_commits frame.of_replaced_history
     disk.corrupt_segment disk.failed_segment_reads node.bucket_reads node.merged_bytes
-    node.repaired_segments
+    node.repaired_segments node.paged_reads
     split.completed check.seal check.election_under_seal check.retirement fault.during_handover
     rules.scheduled rules.block_of_version_2 stop.outdated_rules
     client.batch_manifest check.early_values node.early_read_hits node.early_read_misses

@@ -1,6 +1,6 @@
 //! Replicas whose records are on disk.
 
-use kiroa_protocol::{JobClass, Message, ReadRefusal};
+use kiroa_protocol::{Body, JobClass, Message, ReadId, ReadRefusal};
 use kiroa_state_service::{RecoveryRequest, ReplicaRequest, ReplicaResponse};
 use kiroa_types::KeyList;
 
@@ -342,5 +342,25 @@ fn routine_merge_waits_for_the_commit_unless_it_is_overdue() {
         assert_eq!(has_merged, is_overdue);
         cluster.commit_block(&attempt);
         assert!(cluster.get_metric(0, "merged_bytes") > initial_bytes);
+    }
+}
+
+#[test]
+fn read_opens_its_credited_keys_in_its_own_job_and_only_a_paged_replica_stays_subscribed() {
+    for (mut cluster, is_paged) in [
+        (create_paged_cluster(1), true),
+        (Cluster::create_voting(1), false),
+    ] {
+        let attempt = cluster.announce_next_block();
+        let request = attempt.create_message(Body::PagedReadRequest {
+            id: ReadId { slice: 0, retry: 0 },
+            version: attempt.live.read_version,
+            keys: KeyList::default(),
+            credited_keys: KeyList::from_keys(&list_keys()),
+        });
+        cluster.send_message(SHARD, 0, request);
+        assert_eq!(cluster.get_metric(0, "answered_reads"), 1);
+        assert_eq!(cluster.get_metric(0, "bucket_reads") > 0, is_paged);
+        assert_eq!(take_subscriptions(&mut cluster).contains(&false), !is_paged);
     }
 }
