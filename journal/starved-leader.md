@@ -32,7 +32,7 @@ Only `threads.realtime_priority` or a higher `cpu.weight` changes that share, an
 
 ## Cost
 
-A slow plan is followed by one job of about 30 ns a transaction on each coordinator, at most twice in 300 ms. A starved leader runs eight, which delay
+A large block or a slow plan is followed by one job of about 30 ns a transaction on each coordinator, at most twice in 300 ms. A starved leader runs eight, which delay
 the two or three blocks before the handover further.
 
 ## Not covered

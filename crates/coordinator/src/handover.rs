@@ -13,6 +13,9 @@ use crate::{detector::SampleHistory, timing::TIMING};
 
 /// A probe's job computes one hash for this many transactions of the last planned block.
 const TRANSACTIONS_PER_HASH: u32 = 4;
+/// Most of the leader's work for a preloaded block precedes its plan, which is then too short to show
+/// a wait. A block of this many transactions is therefore always followed by a probe.
+const MIN_PROBED_TRANSACTIONS: u32 = 1 << 17;
 /// The consecutive comparisons that a standby must win. On one machine, either side wins some.
 const MIN_WIN_COUNT: u32 = 8;
 /// The exchanges of a leader on the path of a block, each of which a slower standby would lengthen.
@@ -67,7 +70,7 @@ struct Evidence {
     hash_count: u32,
     /// Whether each recent plan took over half of the noise floor.
     plan_samples: SampleHistory,
-    /// Since when a planning job that may have waited for a core lacks a comparison.
+    /// Since when a large block, or a plan that may have waited for a core, lacks a comparison.
     suspected_since: Option<Timestamp>,
     comparison: Option<Comparison>,
     next_routine_at: Timestamp,
@@ -113,7 +116,10 @@ impl HandoverPolicy {
         self.evidence.hash_count = transaction_count / TRANSACTIONS_PER_HASH;
         let samples = &mut self.evidence.plan_samples;
         samples.record_sample(duration > TIMING.noise_floor / 2);
-        if samples.is_slow() || duration > TIMING.noise_floor {
+        if samples.is_slow()
+            || duration > TIMING.noise_floor
+            || transaction_count >= MIN_PROBED_TRANSACTIONS
+        {
             self.evidence.suspected_since.get_or_insert(now);
         } else {
             self.record_promptness();
@@ -310,6 +316,21 @@ mod tests {
     fn leader_that_is_never_idle_hands_over_unless_it_has_a_backlog() {
         assert!(list_handovers(3, 1, |_| [30, 10])[0] < 2000);
         assert_eq!(list_handovers(3, 3, |_| [30, 10]), [0; 0]);
+    }
+
+    #[test]
+    fn only_a_slow_plan_or_a_large_block_starts_a_probe() {
+        let has_probe =
+            [(1, 20_000), (5, 20_000), (9, 20_000), (1, 300_000)].map(|(plan_ms, count)| {
+                let mut policy = HandoverPolicy::default();
+                policy.record_plan(Timestamp::ZERO, Duration::from_millis(plan_ms), count);
+                let id = HeartbeatId {
+                    incarnation: 0,
+                    sequence: 0,
+                };
+                policy.poll_probe(Timestamp::ZERO, 0, 0, || id).is_some()
+            });
+        assert_eq!(has_probe, [false, false, true, true]);
     }
 
     #[test]
