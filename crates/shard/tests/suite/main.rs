@@ -1,6 +1,7 @@
 //! Tests of the planner and the executor together, and of the shard state machine.
 
 mod chains;
+mod early_reads;
 mod equivalence;
 mod fuzzing;
 mod machine;

@@ -9,9 +9,9 @@ use std::{
 use bytes::Bytes;
 use kiroa_planner::{ChainPlanner, plan_block, split_key_digest};
 use kiroa_protocol::{
-    Assignment, Backup, BlockRun, Body, ChainAssignment, Contribution, Effect, Endpoint, Envelope,
-    Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message, OutputPart, ReadRefusal,
-    SliceFailure, Stage, Tag,
+    Assignment, Backup, BlockRun, Body, ChainAssignment, Contribution, EarlyReadKeys, Effect,
+    Endpoint, Envelope, Frame, Job, JobClass, LinkOptions, LiveAttempt, LiveAttempts, Message,
+    OutputPart, ReadRefusal, SliceFailure, Stage, Tag,
 };
 use kiroa_reference::Reference;
 use kiroa_shard::{Shard, ShardOptions, ShardRequest, ShardResponse};
@@ -136,6 +136,11 @@ impl Cluster {
             outputs: BTreeMap::new(),
             indexed_output_count: 0,
         }
+    }
+
+    /// Announces the reference's version as committed, so that early reads name it and get an answer.
+    pub(crate) fn answer_early_reads(&mut self) {
+        self.live_attempts.committed_lineage = self.reference.header().version.lineage;
     }
 
     pub(crate) fn get_tag(&self) -> Tag {
@@ -303,6 +308,21 @@ impl Cluster {
         if let Message::StoreKeys(keys) = &packet.message {
             self.stored_keys
                 .insert((packet.to, Hash::digest(keys.as_bytes())), keys.clone());
+        }
+        if let Message::EarlyRead {
+            id,
+            keys: EarlyReadKeys::Stored { digest, read_count },
+        } = packet.message
+            && id.point.version == self.reference.header().version
+        {
+            // The request can overtake its keys, and then waits for them.
+            let Some(keys) = self.stored_keys.get(&(packet.to, digest)) else {
+                return self.packets.push(packet);
+            };
+            let keys = keys.get_prefix(read_count as usize);
+            let values = read_values(&self.reference, &keys.unwrap());
+            let (from, to, message) = (packet.to, packet.from, Message::EarlyValues { id, values });
+            return self.packets.push(Packet { from, to, message });
         }
         let live = self
             .live_attempts
