@@ -42,7 +42,7 @@ def start_process(command: str) -> Iterator[subprocess.Popen[bytes]]:
 def create_link(mtu: int) -> Iterator[str]:
     """Yields the prefix of a command that runs at the client's end."""
     with start_process("unshare --net sleep infinity") as holder:
-        while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+        while Path(f"/proc/{holder.pid}/ns/net").samefile("/proc/self/ns/net"):
             time.sleep(0.01)
         client_prefix = f"nsenter --net --target {holder.pid}"
         run_command(f"ip link add nodes type veth peer name client netns {holder.pid}")
