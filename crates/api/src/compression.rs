@@ -1,15 +1,19 @@
-//! The optional compression of an uploaded run or batch (journal/run-compression.md).
+//! The optional compression of an uploaded run or batch (journal/run-compression.md), and of receipts.
 
 use bytes::Bytes;
 use kiroa_protocol::api::ApiError;
 use kiroa_types::limits::MAX_BLOCK_BYTES;
+use tonic::{Request, metadata::MetadataValue};
 
-use crate::proto::{PreloadBatchRequest, UploadRunRequest};
+use crate::proto::{BlockResult, PreloadBatchRequest, UploadRunRequest};
 
 /// Compression must save one in this many bytes, or it is not worth the receiver's time.
 const MIN_SAVING_DIVISOR: usize = 16;
 /// No LZ4 block expands by more than this factor.
 const MAX_EXPANSION: usize = 255;
+
+const RECEIPTS_ENCODING_HEADER: &str = "kiroa-receipts-encoding";
+const LZ4_ENCODING: &str = "lz4";
 
 /// Replaces an uncompressed `content` with its LZ4 block, if that is clearly smaller.
 fn compress_field(content: &mut Bytes, uncompressed_bytes: &mut u32) {
@@ -65,6 +69,46 @@ impl PreloadBatchRequest {
     }
 }
 
+/// The form of the receipts that a call accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReceiptsEncoding {
+    is_lz4: bool,
+}
+
+impl ReceiptsEncoding {
+    /// Returns a request for `message` that accepts compressed receipts.
+    pub fn create_lz4_request<T>(message: T) -> Request<T> {
+        let mut request = Request::new(message);
+        let value = MetadataValue::from_static(LZ4_ENCODING);
+        (request.metadata_mut()).insert(RECEIPTS_ENCODING_HEADER, value);
+        request
+    }
+
+    /// Returns what `request` accepts. An unknown encoding selects plain receipts.
+    pub fn from_request<T>(request: &Request<T>) -> Self {
+        let value = request.metadata().get(RECEIPTS_ENCODING_HEADER);
+        Self {
+            is_lz4: value.is_some_and(|it| it == LZ4_ENCODING),
+        }
+    }
+
+    /// Compresses the receipts of `result`, if the call accepts that and they become clearly smaller.
+    #[must_use]
+    pub fn encode_result(self, mut result: BlockResult) -> BlockResult {
+        if let Some(receipts) = result.receipts.as_mut().filter(|_| self.is_lz4) {
+            compress_field(receipts, &mut result.uncompressed_receipts_bytes);
+        }
+        result
+    }
+}
+
+impl BlockResult {
+    pub(crate) fn decompress_receipts(&self) -> Result<Option<Bytes>, ApiError> {
+        let decompress = |receipts| decompress_field(receipts, self.uncompressed_receipts_bytes);
+        self.receipts.as_ref().map(decompress).transpose()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use kiroa_protocol::BlockRun;
@@ -105,6 +149,22 @@ mod tests {
         request.compress_batch();
         assert!(request.batch.len() < 100);
         assert_eq!(request.decompress_batch(), Ok(batch));
+    }
+
+    #[test]
+    fn receipts_are_compressed_only_on_request_and_convert_back() {
+        for receipts in [None, Some(Bytes::new()), Some(vec![0; 1000].into())] {
+            let plain = BlockResult {
+                receipts: receipts.clone(),
+                ..BlockResult::default()
+            };
+            let encode =
+                |request| ReceiptsEncoding::from_request(&request).encode_result(plain.clone());
+            assert_eq!(encode(Request::new(())), plain);
+            let result = encode(ReceiptsEncoding::create_lz4_request(()));
+            assert!(result.receipts().len() < 100);
+            assert_eq!(result.decompress_receipts(), Ok(receipts));
+        }
     }
 
     #[test]

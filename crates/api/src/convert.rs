@@ -165,11 +165,12 @@ define_conversions!(
         rules: Some(result.rules.into()),
         receipts: result.receipts,
         status_names: Vec::new(),
+        uncompressed_receipts_bytes: 0,
     },
     |message| Self {
+        receipts: message.decompress_receipts()?,
         header: parse_required("header", message.header)?,
         rules: parse_required("rules", message.rules)?,
-        receipts: message.receipts,
     }
 );
 

@@ -11,6 +11,7 @@ mod error;
 mod history;
 mod tolerance;
 
+pub use compression::ReceiptsEncoding;
 pub use convert::{parse_hash, parse_required};
 pub use diagnostics::{format_stage, parse_stage};
 pub use error::{ERROR_TRAILER, RETRYABLE_TRAILER, decode_status, encode_status};

@@ -7,8 +7,11 @@ use bytes::{BufMut, Bytes};
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use kiroa_api::proto::{
-    self, block::Content, coordinator_client::CoordinatorClient, shard_client::ShardClient,
+use kiroa_api::{
+    ReceiptsEncoding,
+    proto::{
+        self, block::Content, coordinator_client::CoordinatorClient, shard_client::ShardClient,
+    },
 };
 use prost::Message;
 use tonic::{Response, Status, body::Body, codegen::http};
@@ -97,7 +100,8 @@ pub(crate) fn open_submit_stream(
 ) -> impl Stream<Item = Result<proto::BlockResult, Status>> {
     let mut coordinator =
         CoordinatorClient::new(replace_body(channel, requests.map(encode_request)));
-    let call = async move { coordinator.submit_blocks(stream::empty()).await };
+    let request = ReceiptsEncoding::create_lz4_request(stream::empty());
+    let call = async move { coordinator.submit_blocks(request).await };
     call.map_ok(Response::into_inner).try_flatten_stream()
 }
 

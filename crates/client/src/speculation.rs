@@ -1,7 +1,10 @@
 //! Execution of proposals before they are final.
 
 use futures::FutureExt;
-use kiroa_api::proto::{self, coordinator_client::CoordinatorClient};
+use kiroa_api::{
+    ReceiptsEncoding,
+    proto::{self, coordinator_client::CoordinatorClient},
+};
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_types::{Block, Hash, StateVersion};
 use tokio::time::{sleep, timeout};
@@ -47,7 +50,8 @@ impl Client {
                 parent_lineage: parent_lineage.map(|lineage| lineage.0.to_vec().into()),
             };
             let call = |mut coordinator: CoordinatorClient<HistoryChannel>| async move {
-                match coordinator.speculate(request.clone()).await {
+                let request = ReceiptsEncoding::create_lz4_request(request.clone());
+                match coordinator.speculate(request).await {
                     Ok(response) => Ok(response.map(Ok)),
                     Err(status) => match kiroa_api::decode_status(&status) {
                         Some(busy @ ApiError::Busy { .. }) => Ok(Response::new(Err(busy.into()))),
@@ -95,7 +99,9 @@ impl Client {
                 version: Some(version.into()),
                 acknowledged_height: self.get_acknowledged_height(),
             };
-            coordinator.finalize(request).await
+            coordinator
+                .finalize(ReceiptsEncoding::create_lz4_request(request))
+                .await
         });
         let result = parse_result(call.await?, version.height)?;
         self.acknowledge_height(version.height);

@@ -9,7 +9,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use kiroa_api::{
-    encode_status, parse_hash,
+    ReceiptsEncoding, encode_status, parse_hash,
     proto::{
         self,
         coordinator_server::{self, CoordinatorServer},
@@ -229,6 +229,7 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
     ) -> Result<Response<ResultStream>, Status> {
         // One more block is outside the channel while its result is awaited.
         let (sender, receiver) = mpsc::channel(MAX_STREAM_BLOCKS - 1);
+        let encoding = ReceiptsEncoding::from_request(&request);
         let reader = MessageReader::from_request(request)?;
         let guard = Arc::new(StreamGuard {
             service: self.clone(),
@@ -236,13 +237,14 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         });
         let submissions = self.clone().read_submissions(reader, sender, guard.clone());
         self.driver.resources.upload_runtime.spawn(submissions);
-        let results = stream::try_unfold((guard, receiver), async |(guard, mut receiver)| {
-            let Some(pending) = receiver.recv().await else {
-                return Ok(None);
-            };
-            let result = guard.service.record_commit(pending?.await?).await;
-            Ok(Some((result, (guard, receiver))))
-        });
+        let results =
+            stream::try_unfold((guard, receiver), move |(guard, mut receiver)| async move {
+                let Some(pending) = receiver.recv().await else {
+                    return Ok(None);
+                };
+                let result = guard.service.record_commit(pending?.await?).await;
+                Ok(Some((encoding.encode_result(result), (guard, receiver))))
+            });
         Ok(results.boxed().into())
     }
 
@@ -317,6 +319,7 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         &self,
         request: Request<proto::SpeculateRequest>,
     ) -> Result<Response<proto::BlockResult>, Status> {
+        let encoding = ReceiptsEncoding::from_request(&request);
         let (service, mut reader) = (self.clone(), MessageReader::from_request(request)?);
         let receive = async move { (service.receive_block(&mut reader).await, reader) };
         let received = self.driver.resources.upload_runtime.spawn(receive).await;
@@ -335,16 +338,19 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
             block,
             parent_lineage,
         };
-        self.convert_result(self.run_command(request, byte_count).await?)
-            .map(Response::new)
+        let result = self.convert_result(self.run_command(request, byte_count).await?)?;
+        Ok(Response::new(encoding.encode_result(result)))
     }
 
     async fn finalize(
         &self,
         request: Request<proto::FinalizeRequest>,
     ) -> Result<Response<proto::BlockResult>, Status> {
+        let encoding = ReceiptsEncoding::from_request(&request);
         let result = convert_answer(self.run_command(convert_request(request)?, 0).await?)?;
-        Ok(Response::new(self.record_commit(result).await))
+        Ok(encoding
+            .encode_result(self.record_commit(result).await)
+            .into())
     }
 
     async fn watch_placement(
