@@ -194,7 +194,10 @@ impl Pools {
             .thread_name(|index| format!("rayon-{index}"))
             .start_handler(move |_| critical.apply_to_thread())
             .build_global();
-        let pools = Self::default();
+        let mut pools = Self::default();
+        if matches!(node, NodeId::Shard(_)) {
+            pools.bulk = Pool::with_core_count(options.critical_count.max(options.bulk_count));
+        }
         add_threads(
             &pools.critical,
             "critical",
@@ -226,14 +229,25 @@ impl Pools {
 
     pub(crate) fn submit_task(&self, class: JobClass, task: Task) {
         match class {
-            JobClass::Critical => self.critical.submit_task(0, task),
-            JobClass::Slice { height } => self.critical.submit_task(height, task),
+            JobClass::Critical => self.submit_critical_task(0, task),
+            JobClass::Slice { height } => self.submit_critical_task(height, task),
             JobClass::Bulk { height } => self.bulk.submit_task(height, task),
             JobClass::Disk { height } => self.disk.submit_task(height, task),
             JobClass::Log => self.log.submit_task(0, task),
             JobClass::Background => self.background.submit_task(0, task),
             JobClass::Query => self.query.submit_task(0, task),
         }
+    }
+
+    /// Niceness alone leaves a critical job three quarters of a core that it shares with a signature
+    /// thread, and pauses it until the kernel's next tick (journal/signatures-beside-blocks.md).
+    fn submit_critical_task(&self, priority: u64, task: Task) {
+        let claim = self.bulk.claim_core();
+        let task = move || {
+            task();
+            drop(claim);
+        };
+        self.critical.submit_task(priority, Box::new(task));
     }
 
     fn list_pools(&self) -> [(&'static str, &Pool); 6] {
