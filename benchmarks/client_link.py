@@ -14,15 +14,16 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 NODE_ADDRESS, CLIENT_ADDRESS = "198.18.0.1", "198.18.0.2"
 LINK_FLAGS = "tbf rate 5gbit burst 128k limit 64m"
 WARMUP_BLOCK_COUNT = 3
-STAGES = ["received", "assigned", "verified", "planned", "executed", "committed"]
+STAGES = ["received", "assigned", "summarized", "verified", "planned", "executed", "committed"]
 
 
 def run_command(command: str) -> str:
@@ -59,11 +60,11 @@ def create_link(mtu: int) -> Iterator[str]:
 
 def format_percentiles(values: list[float]) -> str:
     values = sorted(values)
-    return "/".join(f"{values[int((len(values) - 1) * it)]:.1f}" for it in (0.5, 0.9, 1))
+    return "/".join(f"{values[int((len(values) - 1) * it)]:.1f}" for it in (0.5, 0.9, 0.99))
 
 
 def print_stages(report_text: str, events_path: Path) -> None:
-    """Prints the p50, p90 and maximum of the time at which the last node finished each stage."""
+    """Prints the p50, p90 and p99 of the time at which the last node finished each stage."""
     times: dict[tuple[int, str], float] = defaultdict(float)
     for event in csv.DictReader(events_path.read_text().splitlines()):
         key = int(event["height"]), event["stage"]
@@ -86,10 +87,12 @@ def measure_blocks(arguments: argparse.Namespace, bench_flags: str, directory: P
         f" {arguments.init_flags}"
     )
     bundle = cluster / "bundles" / "hosts" / NODE_ADDRESS
-    with (
-        create_link(arguments.mtu) as client_prefix,
-        start_process(f"taskset -c {arguments.node_cores} {kiroa} up --dir {bundle}"),
-    ):
+    shard_cores = {f"shard-{index}": it for index, it in enumerate(arguments.shard_cores.split())}
+    with create_link(arguments.mtu) as client_prefix, ExitStack() as nodes:
+        for name in tomllib.loads((bundle / "cluster.toml").read_text())["nodes"]:
+            cores = shard_cores.get(name, arguments.node_cores)
+            command = f"taskset -c {cores} {kiroa} node --dir {bundle} --name {name}"
+            nodes.enter_context(start_process(f"{command} {arguments.node_flags}"))
         run_command(f"{client_prefix} {kiroa} status --dir {cluster} --wait 120s")
         report = run_command(
             f"{client_prefix} taskset -c {arguments.client_cores} {kiroa} bench --dir {cluster}"
@@ -103,6 +106,10 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--client-cores", default="0-7")
     parser.add_argument("--node-cores", default="8-31")
+    parser.add_argument(
+        "--shard-cores", default="", help="of the first shards, such as '8-9 10-11'"
+    )
+    parser.add_argument("--node-flags", default="", help="further flags of `kiroa node`")
     parser.add_argument("--accounts", type=int, default=2_000_000)
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--init-flags", default="", help="further flags of `kiroa init`")
