@@ -80,8 +80,9 @@ impl Bench {
 
     /// Slice 0 arrives last, so all others are only bound before it.
     fn run_serial_executor(&mut self, pipeline: &mut Pipeline, samples: &mut Samples) {
-        self.flush_caches();
         let mut executor = std::mem::take(&mut self.serial_executor);
+        (pipeline.templates.iter().flatten()).for_each(|it| executor.bind_template(it));
+        self.flush_caches();
         let (start, mut replies) = (Instant::now(), Vec::new());
         (executor.begin_block(self.block.context(), 0, self.slice_count as u16)).unwrap();
         let mut binding_time = Duration::ZERO;

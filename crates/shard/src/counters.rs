@@ -16,6 +16,7 @@ kiroa_protocol::define_counters! {
     stored_key_misses: "Reads repeated because the replica lacked the keys of a preloaded batch.",
     serial_request_bytes: "Bytes of the requests that it started as a serial executor.",
     short_requests: "Requests that it started as a serial executor with a template that it had before.",
+    bound_templates: "Templates whose cells it found before their chain started.",
     template_misses: "Requests whose template it lacked as a serial executor, and asked for.",
     paged_reads: "Read requests that also had the credited keys, for a paged replica.",
     read_hedges: "Read requests repeated after a refusal, an unreachable replica or a delay.",

@@ -73,8 +73,10 @@ pub(crate) struct SerialHost {
     chains: BTreeMap<ChainKey, HostedChain>,
     instance_count: u64,
     /// The memory of a retired chain. Every lone block starts a chain, and a first touch of a page
-    /// costs up to 20 µs in a virtual machine.
+    /// costs up to 20 µs in a virtual machine. It binds templates for the next chain.
     spare_executor: Option<SerialExecutor>,
+    /// Whether a job has the spare executor. No chain exists or starts meanwhile.
+    is_binding: bool,
 }
 
 impl SerialHost {
@@ -87,6 +89,37 @@ impl SerialHost {
         for (_, chain) in self.chains.extract_if(.., is_retired) {
             self.spare_executor = chain.executor.and_then(|it| it.recycle_memory());
         }
+    }
+
+    /// Lets the spare executor bind one more template, unless a chain exists. A block that arrives
+    /// meanwhile waits for that job, so it is short and critical.
+    pub(crate) fn start_binding(
+        &mut self,
+        environment: &mut Environment,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        if self.is_binding || !self.chains.is_empty() {
+            return;
+        }
+        let mut executor = self.spare_executor.take().unwrap_or_default();
+        let Some(template) = environment.templates.take_unbound(&executor) else {
+            return self.spare_executor = Some(executor);
+        };
+        self.is_binding = true;
+        environment.counters.bound_templates += 1;
+        outbox.run_job(JobClass::Critical, move || {
+            executor.bind_template(&template);
+            ShardCompletion(Completion::Binding(Box::new(executor)))
+        });
+    }
+
+    /// Takes back the spare `executor` after [`Self::start_binding`].
+    pub(crate) fn finish_binding(&mut self, executor: SerialExecutor) {
+        assert!(
+            self.is_binding && self.chains.is_empty(),
+            "no chain starts during a binding"
+        );
+        (self.spare_executor, self.is_binding) = (Some(executor), false);
     }
 
     /// Starts a job for each idle chain whose next block has new requests.
@@ -146,7 +179,7 @@ impl SerialHost {
         scope: &mut Scope<'_>,
     ) -> Option<RequestGroup> {
         let chain = self.chains.get(&key);
-        if chain.is_some_and(|chain| chain.executor.is_none()) {
+        if self.is_binding || chain.is_some_and(|chain| chain.executor.is_none()) {
             return None;
         }
         // A backup can get an earlier block between two requests of a later one, and has then dropped
@@ -156,6 +189,7 @@ impl SerialHost {
         let group = work.take_group(&mut attempt.exchange, has_block, scope)?;
         let chain = self.chains.entry(key).or_insert_with(|| {
             self.instance_count += 1;
+            scope.environment.templates.reset_bindings();
             HostedChain {
                 instance_id: self.instance_count,
                 executor: Some(Box::new(self.spare_executor.take().unwrap_or_default())),

@@ -12,7 +12,7 @@ use kiroa_types::{
 };
 
 use crate::{
-    ExecutorInput, ShardOptions, ShardRequest, ShardResponse,
+    ExecutorInput, SerialExecutor, ShardOptions, ShardRequest, ShardResponse,
     attempt::{Attempt, Environment, Scope, StepsCompletion},
     counters::Counters,
     intake::{Intake, RunCompletion},
@@ -45,6 +45,7 @@ pub struct ShardCompletion(pub(crate) Completion);
 pub(crate) enum Completion {
     Steps(Box<StepsCompletion>),
     Serial(SerialCompletion),
+    Binding(Box<SerialExecutor>),
     Verdicts(VerifiedChunk),
     Run(RunCompletion),
     Prepared(PreparationCompletion),
@@ -365,6 +366,10 @@ impl Shard {
                 self.serial_host
                     .handle_completion(completion, now, state, outbox);
             }
+            Completion::Binding(executor) => {
+                self.serial_host.finish_binding(*executor);
+                self.start_serial_jobs(now, outbox);
+            }
             Completion::Verdicts(chunk) => {
                 let counters = &mut self.environment.counters;
                 counters.verified_transactions += chunk.verdicts.len() as u64;
@@ -626,6 +631,9 @@ impl Machine for Shard {
         }
         self.send_preparations(now, outbox);
         self.send_templates(outbox);
+        if self.environment.templates.has_unbound_templates() && !self.is_executing() {
+            (self.serial_host).start_binding(&mut self.environment, outbox);
+        }
         let meter = &mut self.environment.verification_meter;
         meter.set_busy(now, self.intake.is_verifying());
     }

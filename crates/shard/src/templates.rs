@@ -9,8 +9,8 @@ use kiroa_protocol::{ChainAssignment, ChainForecast, DigestCache, JobClass, Mess
 use kiroa_types::{Hash, NodeId, Runtime, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
-    ParsedTemplate, RequestTemplate, Shard, ShardCompletion, preparation::Preparations,
-    runs::RunStore, shard::Completion,
+    ParsedTemplate, RequestTemplate, SerialExecutor, Shard, ShardCompletion,
+    preparation::Preparations, runs::RunStore, shard::Completion,
 };
 
 /// The most batches whose templates wait for an idle moment.
@@ -18,6 +18,11 @@ const MAX_PENDING_COUNT: usize = 64;
 /// After another forecast, only this many of the newest batches get their templates sent again.
 /// Older ones may never be ordered.
 const MAX_RESENT_COUNT: usize = 4;
+
+/// The most templates that await their binding.
+const MAX_UNBOUND_COUNT: usize = 4096;
+/// A template that this many chains have not used may never be ordered, and is not bound again.
+const MAX_BINDING_COUNT: u8 = 3;
 
 /// Returns the class of a template's jobs. They precede the verification of unordered batches,
 /// which takes far longer, and yield to that of every live block.
@@ -191,6 +196,11 @@ pub(crate) struct TemplateStore {
     /// The memory of the templates that await their job.
     unparsed_bytes: usize,
     max_bytes: usize,
+    /// The digests of the templates that the next chain's executor lacks, oldest first, each with the
+    /// number of its earlier bindings.
+    unbound: VecDeque<(Hash, u8)>,
+    /// Those that it has.
+    bound: Vec<(Hash, u8)>,
 }
 
 impl TemplateStore {
@@ -199,6 +209,8 @@ impl TemplateStore {
             cache: DigestCache::new(max_bytes),
             unparsed_bytes: 0,
             max_bytes,
+            unbound: VecDeque::new(),
+            bound: Vec::new(),
         }
     }
 
@@ -242,9 +254,46 @@ impl TemplateStore {
         };
         origin.send_status(&template, true, outbox);
         let (digest, byte_count) = (template.digest(), template.count_bytes());
+        self.unbound.push_back((digest, 0));
+        if self.unbound.len() > MAX_UNBOUND_COUNT {
+            self.unbound.pop_front();
+        }
         for (origin, evicted) in (self.cache).insert_value(digest, (origin, template), byte_count) {
             origin.send_status(&evicted, false, outbox);
         }
+    }
+
+    pub(crate) fn has_unbound_templates(&self) -> bool {
+        !self.unbound.is_empty()
+    }
+
+    /// Returns the oldest template that the next chain's `executor` lacks, for it to bind. Those for
+    /// which it has no room wait for the following chain.
+    pub(crate) fn take_unbound(
+        &mut self,
+        executor: &SerialExecutor,
+    ) -> Option<Arc<ParsedTemplate>> {
+        while let Some((digest, binding_count)) = self.unbound.pop_front() {
+            if let Some((_, template)) = self.cache.get_mut(&digest)
+                && self.bound.len() < MAX_UNBOUND_COUNT
+            {
+                self.bound.push((digest, binding_count + 1));
+                if executor.can_bind_template(template) {
+                    return Some(template.clone());
+                }
+            }
+        }
+        None
+    }
+
+    /// Records that the next chain gets another executor than the one that bound templates.
+    pub(crate) fn reset_bindings(&mut self) {
+        for (digest, binding_count) in self.bound.drain(..).rev() {
+            if binding_count < MAX_BINDING_COUNT {
+                self.unbound.push_front((digest, binding_count));
+            }
+        }
+        self.unbound.truncate(MAX_UNBOUND_COUNT);
     }
 
     /// Removes and returns the template with `digest`. A batch's preparation serves one slice.

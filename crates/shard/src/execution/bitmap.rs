@@ -36,6 +36,13 @@ pub(super) fn has_bit(words: &[u64], index: u32) -> bool {
     words[index as usize / 64] >> (index % 64) & 1 != 0
 }
 
+/// Sets the bit with `index`, and returns whether it was clear.
+#[inline(always)]
+pub(super) fn insert_bit(words: &mut [u64], index: u32) -> bool {
+    let (word, bit) = (&mut words[index as usize / 64], 1 << (index % 64));
+    std::mem::replace(word, *word | bit) & bit == 0
+}
+
 pub(super) fn append_bitmap(bytes: &mut Vec<u8>, words: &[u64]) {
     bytes.extend(words.iter().flat_map(|word| word.to_le_bytes()));
 }

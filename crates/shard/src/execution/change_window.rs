@@ -9,7 +9,11 @@ use kiroa_planner::{CellIdentity, MAX_WINDOW_ENTRIES, WindowQueue, ZeroedArray};
 use kiroa_types::{Cells, Value, prefetch_ahead, prefetch_line};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::{datum::Datum, prefetched::Prefetched};
+use super::{
+    bitmap::{has_bit, insert_bit},
+    datum::Datum,
+    prefetched::Prefetched,
+};
 
 /// The number of cells by which loads of entries run ahead. Loads from the index, which name those
 /// entries, run ahead twice as far.
@@ -25,16 +29,14 @@ const BUCKETS_PER_ENTRY: usize = 3;
 struct Content(u32);
 
 impl Content {
-    /// In the current block, whose entries have the order of its cells: no base value is loaded.
-    const UNLOADED_CELL: Self = Self(0);
-    /// In the current block: the cell has its base value.
-    const LOADED_CELL: Self = Self(1);
+    /// None yet: the entry is in the current block, whose entries have the order of its cells.
+    const CELL: Self = Self(0);
     /// The sum of the block's credits.
-    const CREDIT: Self = Self(2);
+    const CREDIT: Self = Self(1);
     /// The counter after the block.
-    const COUNTER: Self = Self(3);
+    const COUNTER: Self = Self(2);
     /// The number of the element of `other_values` with the value after the block.
-    const OTHER_VALUE: Self = Self(4);
+    const OTHER_VALUE: Self = Self(3);
 }
 
 /// One shared cell in one block.
@@ -51,7 +53,7 @@ struct Entry {
 /// The search for the base value of a cell in the earlier blocks.
 #[derive(Clone, Copy)]
 struct Lookup<'a> {
-    identity: &'a CellIdentity,
+    identity: CellIdentity,
     value: Prefetched<'a>,
     /// The sum of the credits above `position`.
     credit: u64,
@@ -83,6 +85,8 @@ pub(super) struct ChangeWindow {
     /// The number of entries before the current block.
     block_start: usize,
     has_current_block: bool,
+    /// A bit for each cell of the current block, which is set once it has its base value.
+    is_loaded: Vec<u64>,
 }
 
 impl ChangeWindow {
@@ -101,6 +105,7 @@ impl ChangeWindow {
         self.block_start = self.entries.count_items();
         self.floor = (self.floor).wrapping_add((previous_count - self.block_start) as u32);
         self.has_current_block = true;
+        self.is_loaded.clear();
         Some(())
     }
 
@@ -175,7 +180,7 @@ impl ChangeWindow {
             identity: *identity,
             word: 0,
             distance,
-            content: Content::UNLOADED_CELL,
+            content: Content::CELL,
         });
     }
 
@@ -202,45 +207,46 @@ impl ChangeWindow {
 
     /// Appends to `cell_indexes` the block's cell for each of `identities`.
     #[inline(never)]
-    pub(super) fn bind_unobserved_cells(
-        &mut self,
-        identities: &[CellIdentity],
-        cell_indexes: &mut Vec<u32>,
-    ) {
+    pub(super) fn bind_cells(&mut self, identities: &[CellIdentity], cell_indexes: &mut Vec<u32>) {
         cell_indexes.extend((0..identities.len()).map(|offset| self.bind_cell(identities, offset)));
+        self.is_loaded
+            .resize(self.count_block_entries().div_ceil(64), 0);
     }
 
-    /// Like [`Self::bind_unobserved_cells`], and gives each cell its base value unless it has one.
+    /// Gives each of the block's cells with `cell_indexes` its base value unless it has one.
     /// `rest` starts with their prefetched values. Returns the other bytes, or `None` if a value is
     /// malformed.
     ///
     /// All slices of a block prefetch at one version, so any of them yields the same base value, and
     /// the block's own changes apply on top of it before or after this call.
     #[inline(never)]
-    pub(super) fn bind_observed_cells<'a>(
+    pub(super) fn load_cells<'a>(
         &mut self,
-        identities: &[CellIdentity],
+        cell_indexes: &[u32],
         mut rest: &'a [u8],
         cells: &mut Cells,
-        cell_indexes: &mut Vec<u32>,
     ) -> Option<&'a [u8]> {
         let mut lookups = Vec::with_capacity(MAX_LOOKUPS);
-        for (offset, identity) in identities.iter().enumerate() {
-            let cell = self.bind_cell(identities, offset);
-            cell_indexes.push(cell);
+        for (offset, &cell) in cell_indexes.iter().enumerate() {
+            if let Some(&later) = cell_indexes.get(offset + 2 * PREFETCH_DISTANCE) {
+                cells.prefetch_cell(later as usize);
+            }
             prefetch_ahead(rest.as_ptr());
             let value = Prefetched::take(&mut rest)?;
-            let index = self.block_start + cell as usize;
-            let entry = &mut self.entries[index];
-            if std::mem::replace(&mut entry.content, Content::LOADED_CELL) == Content::LOADED_CELL {
+            if !insert_bit(&mut self.is_loaded, cell) {
                 continue;
             }
+            if self.block_start == 0 {
+                load_base_value(cells, cell, value, Datum::NONE);
+                continue;
+            }
+            let index = self.block_start + cell as usize;
+            let entry = &self.entries[index];
             let position = (index as u32 + 1).saturating_sub(entry.distance);
             self.entries
                 .prefetch_item((position as usize).wrapping_sub(1));
-            cells.prefetch_cell(cell as usize);
             lookups.push(Lookup {
-                identity,
+                identity: entry.identity,
                 value,
                 credit: 0,
                 position,
@@ -254,8 +260,8 @@ impl ChangeWindow {
         Some(rest)
     }
 
-    /// Loads the base value of each of `lookups` into its cell, unless the block has replaced that
-    /// value. They advance one entry at a time, so that the cache misses of different lists overlap.
+    /// Loads the base value of each of `lookups` into its cell.
+    /// They advance one entry at a time, so that the cache misses of different lists overlap.
     #[inline(never)]
     fn finish_lookups(&self, lookups: &mut Vec<Lookup<'_>>, cells: &mut Cells) {
         while !lookups.is_empty() {
@@ -264,10 +270,7 @@ impl ChangeWindow {
                     self.entries.prefetch_item(lookup.position as usize - 1);
                     return true;
                 };
-                let cell = lookup.cell as usize;
-                if !cells.is_written(cell) {
-                    lookup.value.apply_change(change).load_into(cells, cell);
-                }
+                load_base_value(cells, lookup.cell, lookup.value, change);
                 false
             });
         }
@@ -278,7 +281,7 @@ impl ChangeWindow {
     fn advance_lookup(&self, lookup: &mut Lookup<'_>) -> Option<Datum<'_>> {
         if let Some(index) = lookup.position.checked_sub(1) {
             let entry = &self.entries[index as usize];
-            let is_match = entry.identity == *lookup.identity;
+            let is_match = entry.identity == lookup.identity;
             if is_match & (entry.content == Content::COUNTER) {
                 return Some(Datum::Counter(entry.word).add_credit(lookup.credit));
             }
@@ -300,7 +303,7 @@ impl ChangeWindow {
         for index in self.block_start..self.entries.count_items() {
             let entry = &mut self.entries[index];
             let cell = index - self.block_start;
-            let is_known = (entry.content == Content::LOADED_CELL) | cells.is_written(cell);
+            let is_known = has_bit(&self.is_loaded, cell as u32) | cells.is_written(cell);
             (entry.content, entry.word) = match cells.resolve_counter(cell) {
                 // Without a value, the cell holds 0 plus its credits.
                 Some(word) => (
@@ -332,6 +335,14 @@ impl ChangeWindow {
     }
 }
 
+/// Loads `value` with the window's `change` into `cell`, unless the block has replaced that value.
+#[inline(always)]
+fn load_base_value(cells: &mut Cells, cell: u32, value: Prefetched<'_>, change: Datum<'_>) {
+    if !cells.is_written(cell as usize) {
+        value.apply_change(change).load_into(cells, cell as usize);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use kiroa_types::Hash;
@@ -355,16 +366,15 @@ mod tests {
             cells.remove_cells();
             let (count, mut indexes) = (300 + 300 * (height as usize % 2), Vec::new());
             cells.extend_to_count(count);
+            window.bind_cells(&identities[..count], &mut indexes);
             if height % 2 == 0 {
-                window.bind_unobserved_cells(&identities[..count], &mut indexes);
                 for &cell in &indexes {
                     Datum::Credit(height).merge_into(&mut cells, cell as usize);
                 }
             } else {
                 let mut bytes = Vec::new();
                 (0..count).for_each(|_| Datum::Counter(1000).append_to(&mut bytes));
-                let rest =
-                    window.bind_observed_cells(&identities, &bytes, &mut cells, &mut indexes);
+                let rest = window.load_cells(&indexes, &bytes, &mut cells);
                 assert_eq!(rest, Some(&[][..]));
             }
             for cell in (0..count).filter(|_| height % 2 == 1) {

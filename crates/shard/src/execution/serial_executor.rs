@@ -1,10 +1,10 @@
 //! Execution of the dependent transactions of a chain, in block order on one thread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, iter::zip, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_types::{
-    BlockContext, Cells, CompactRuntime, Runtime, SlotState,
+    BlockContext, Cells, CompactRuntime, Hash, Runtime, SlotState,
     limits::{MAX_BLOCK_ACCESSES, MAX_SLICES},
 };
 
@@ -15,10 +15,10 @@ use super::{
     prefetched::Prefetched,
     serial_message::{CellGroup, Item, RequestHeader, visit_items},
     serial_replies::PendingReplies,
-    short_request::{ShortHeader, TemplateSelection},
+    short_request::{NO_CELL, ShortHeader, TemplateSelection},
 };
 
-/// Bound on the shared cells for which a block reserves memory before their requests arrive.
+/// Bound on the shared cells that a block reserves or binds before their requests arrive.
 const MAX_ANTICIPATED_CELLS: usize = 1 << 19;
 
 /// Executes the requests of one chain's slices, and retains the changes that later blocks need.
@@ -30,6 +30,8 @@ pub struct SerialExecutor {
     window: ChangeWindow,
     /// The shared cells of the current block, followed during a request by its private cells.
     cells: Cells,
+    /// Until the end of the chain's first block: by the digest of a template, the cell of each key.
+    bound_templates: BTreeMap<Hash, Vec<u32>>,
     block: Option<BlockProgress>,
     has_failed: bool,
     executed_count: u64,
@@ -72,12 +74,42 @@ impl SerialExecutor {
     pub fn recycle_memory(mut self) -> Option<Self> {
         self.window.remove_blocks();
         self.cells.remove_cells();
-        let is_small = self.window.get_capacity() <= MAX_ANTICIPATED_CELLS;
+        self.bound_templates.clear();
+        let is_small = self.window.get_capacity() <= 2 * MAX_ANTICIPATED_CELLS;
         is_small.then_some(Self {
             block: None,
             has_failed: false,
             ..self
         })
+    }
+
+    /// Returns whether [`Self::bind_template`] has room for `template`.
+    pub(crate) fn can_bind_template(&self, template: &ParsedTemplate) -> bool {
+        let key_count: usize = self.bound_templates.values().map(Vec::len).sum();
+        self.block.is_none()
+            && !self.has_failed
+            && self.window.count_entries() + template.identities().len() <= MAX_ANTICIPATED_CELLS
+            && key_count + template.key_count() <= 4 * MAX_ANTICIPATED_CELLS
+    }
+
+    /// Before the chain's first block, gives each identity of `template` a cell of that block, if there
+    /// is room. Its request then needs no search. A cell that no request names has neither a value
+    /// nor a change, so this affects no reply (P2).
+    pub fn bind_template(&mut self, template: &ParsedTemplate) {
+        if !self.can_bind_template(template) {
+            return;
+        }
+        let (window, identities) = (&mut self.window, template.identities());
+        if self.bound_templates.is_empty() {
+            (window.begin_block(0, &self.cells)).expect("a window can keep no block");
+        }
+        (window.reserve_entries(identities.len())).expect("the window has few entries");
+        let (mut cells, mut key_cells) = (Vec::new(), vec![NO_CELL; template.key_count()]);
+        window.bind_cells(identities, &mut cells);
+        zip(template.list_identified_keys(), cells)
+            .for_each(|(key, cell)| key_cells[key as usize] = cell);
+        self.cells.extend_to_count(window.count_block_entries());
+        self.bound_templates.insert(template.digest(), key_cells);
     }
 
     /// Starts the block with `context`, whose `slice_count` slices prefetched at `read_height`. It
@@ -89,6 +121,8 @@ impl SerialExecutor {
         slice_count: u16,
     ) -> Result<(), ExecutionError> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
+        // The window has then begun this block.
+        let has_bound_cells = self.block.is_none() && !self.bound_templates.is_empty();
         let finished_height = self
             .block
             .as_ref()
@@ -99,12 +133,18 @@ impl SerialExecutor {
         base_height
             .filter(|_| is_next && !has_failed && usize::from(slice_count) <= MAX_SLICES)
             .and_then(|base_height| usize::try_from(base_height.checked_sub(read_height)?).ok())
-            .and_then(|depth| self.window.begin_block(depth, &self.cells))
+            .and_then(|depth| match has_bound_cells {
+                true => (depth == 0).then_some(()),
+                false => self.window.begin_block(depth, &self.cells),
+            })
             .ok_or(ExecutionError::BrokenChain {
                 height: context.height,
                 read_height,
             })?;
-        self.cells.remove_cells();
+        if !has_bound_cells {
+            self.cells.remove_cells();
+            self.bound_templates.clear();
+        }
         self.block = Some(BlockProgress {
             context: *context,
             next_slice: 0,
@@ -176,39 +216,65 @@ impl SerialExecutor {
         request: &Bytes,
         template: Option<&Arc<ParsedTemplate>>,
     ) -> Option<BoundRequest> {
-        let (mut rest, mut short_header) = (&request[..], None);
-        let header = match template {
-            None => RequestHeader::take(&mut rest)?,
+        let (mut rest, mut cell_indexes) = (&request[..], Vec::new());
+        let (is_reply_required, cell_counts, identities, selection) = match template {
+            None => {
+                let header = RequestHeader::take(&mut rest)?;
+                let identities = Cow::Borrowed(header.identities);
+                (
+                    header.is_reply_required,
+                    header.cell_counts,
+                    identities,
+                    None,
+                )
+            }
             Some(template) => {
-                (short_header.insert(ShortHeader::take(&mut rest, template)?)).get_request_header()
+                let header = ShortHeader::take(&mut rest, template)?;
+                cell_indexes.reserve(header.cell_counts.iter().sum());
+                let key_cells = self.bound_templates.get(&template.digest());
+                let key_cells = key_cells.map_or(&[][..], Vec::as_slice);
+                let identities = header.take_identities(&mut rest, key_cells, &mut cell_indexes)?;
+                let selection = Some(header.selection);
+                (
+                    header.is_reply_required,
+                    header.cell_counts,
+                    identities.into(),
+                    selection,
+                )
             }
         };
-        let cell_count = header.cell_counts.iter().sum();
-        let shared_count = header.identities.len();
         // Growing the window for each request would rebuild its index several times. A slice adds
         // cells only if a later one needs them, so on average at most half of its cells are new.
-        let anticipated_count = match block.cell_count {
-            0 => MAX_ANTICIPATED_CELLS.min(shared_count * usize::from(block.slice_count) / 2),
-            _ => 0,
+        let anticipated_count = match block.cell_count == 0 && self.bound_templates.is_empty() {
+            true => {
+                MAX_ANTICIPATED_CELLS.min(identities.len() * usize::from(block.slice_count) / 2)
+            }
+            false => 0,
         };
         // A cell takes 32 bytes for as little as 1 of a request. Each is a declared access.
+        let cell_count: usize = cell_counts.iter().sum();
         block.cell_count =
             Some(block.cell_count + cell_count).filter(|&count| count <= MAX_BLOCK_ACCESSES)?;
         let (window, cells) = (&mut self.window, &mut self.cells);
-        window.reserve_entries(shared_count.max(anticipated_count))?;
-        cells.extend_to_count(cells.count_cells() + shared_count);
-        let observed_count = header.cell_counts[CellGroup::SharedObserved as usize];
-        let (observed, unobserved) = header.identities.split_at(observed_count);
-        let mut cell_indexes = Vec::with_capacity(cell_count);
-        rest = window.bind_observed_cells(observed, rest, cells, &mut cell_indexes)?;
-        window.bind_unobserved_cells(unobserved, &mut cell_indexes);
-        cells.truncate_cells(window.count_block_entries());
+        window.reserve_entries(identities.len().max(anticipated_count))?;
+        if cell_indexes.is_empty() {
+            cell_indexes.reserve(cell_count);
+            window.bind_cells(&identities, &mut cell_indexes);
+        } else if !identities.is_empty() {
+            let mut found_cells = Vec::with_capacity(identities.len());
+            window.bind_cells(&identities, &mut found_cells);
+            let unbound_cells = cell_indexes.iter_mut().filter(|cell| **cell == NO_CELL);
+            zip(unbound_cells, found_cells).for_each(|(cell, found)| *cell = found);
+        }
+        cells.extend_to_count(window.count_block_entries());
+        let observed_cells = &cell_indexes[..cell_counts[CellGroup::SharedObserved as usize]];
+        rest = window.load_cells(observed_cells, rest, cells)?;
         Some(BoundRequest {
-            is_reply_required: header.is_reply_required,
-            cell_counts: header.cell_counts,
+            is_reply_required,
+            cell_counts,
             cell_indexes,
             rest: request.slice_ref(rest),
-            selection: short_header.map(|it| it.selection),
+            selection,
         })
     }
 

@@ -18,7 +18,7 @@ use super::{
     ParsedTemplate, RequestTemplate,
     bitmap::{append_bitmap, append_indexes, take_bitmap},
     datum::Datum,
-    serial_message::{CellGroup, Item, MAX_NARROW_CELLS, RequestHeader, take_cells},
+    serial_message::{CellGroup, Item, MAX_NARROW_CELLS, take_cells},
 };
 
 // The rounds of a slice's messages to the serial executor, which uses the first that it can.
@@ -131,12 +131,13 @@ impl ShortItemWriter {
     }
 }
 
-/// What precedes the datums of a short request.
+/// The cell of a key that is not bound.
+pub(super) const NO_CELL: u32 = u32::MAX;
+
+/// What precedes the identities of a short request.
 pub(super) struct ShortHeader {
-    is_reply_required: bool,
-    cell_counts: [usize; CellGroup::COUNT],
-    /// One for each shared cell.
-    identities: Vec<CellIdentity>,
+    pub(super) is_reply_required: bool,
+    pub(super) cell_counts: [usize; CellGroup::COUNT],
     pub(super) selection: TemplateSelection,
 }
 
@@ -149,15 +150,6 @@ pub(super) struct TemplateSelection {
 }
 
 impl ShortHeader {
-    /// Returns the header of the full request.
-    pub(super) fn get_request_header(&self) -> RequestHeader<'_> {
-        RequestHeader {
-            is_reply_required: self.is_reply_required,
-            cell_counts: self.cell_counts,
-            identities: &self.identities,
-        }
-    }
-
     /// Removes the header from the front of `rest`, if it names `template` (P2).
     pub(super) fn take(rest: &mut &[u8], template: &Arc<ParsedTemplate>) -> Option<Self> {
         *rest = rest.strip_prefix(&template.digest().0)?;
@@ -169,24 +161,40 @@ impl ShortHeader {
         };
         let is_dependent = take_bitmap(rest, template.positions.len())?;
         let (cell_keys, cell_counts) = bitmaps.list_keys();
-        let shared_count = cell_counts[..CellGroup::SHARED_COUNT].iter().sum();
-        let mut identities = Vec::with_capacity(shared_count);
-        for &key in &cell_keys[..shared_count] {
-            identities.push(match template.find_identity(key) {
-                Some(identity) => *identity,
-                None => *rest.split_off(..size_of::<CellIdentity>())?.as_array()?,
-            });
-        }
         Some(Self {
             is_reply_required,
             cell_counts,
-            identities,
             selection: TemplateSelection {
                 template: template.clone(),
                 cell_keys,
                 is_dependent,
             },
         })
+    }
+
+    /// Removes the identities that follow the header from the front of `rest`. Appends to
+    /// `cell_indexes` the element of `key_cells` for each shared cell, and returns the identity of
+    /// each that got [`NO_CELL`]. `key_cells` is empty, or has a cell for each identity of the template.
+    pub(super) fn take_identities(
+        &self,
+        rest: &mut &[u8],
+        key_cells: &[u32],
+        cell_indexes: &mut Vec<u32>,
+    ) -> Option<Vec<CellIdentity>> {
+        let shared_count = self.cell_counts[..CellGroup::SHARED_COUNT].iter().sum();
+        let keys = &self.selection.cell_keys[..shared_count];
+        cell_indexes.extend(keys.iter().map(|&key| {
+            prefetch_ahead(key_cells.as_ptr().wrapping_add(key as usize + 256));
+            key_cells.get(key as usize).unwrap_or(&NO_CELL)
+        }));
+        let mut identities = Vec::new();
+        for (&key, _) in zip(keys, cell_indexes).filter(|(_, cell)| **cell == NO_CELL) {
+            identities.push(match self.selection.template.find_identity(key) {
+                Some(identity) => *identity,
+                None => *rest.split_off(..size_of::<CellIdentity>())?.as_array()?,
+            });
+        }
+        Some(identities)
     }
 }
 

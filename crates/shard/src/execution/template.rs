@@ -176,6 +176,17 @@ impl ParsedTemplate {
         self.key_count
     }
 
+    pub(super) fn identities(&self) -> &[CellIdentity] {
+        &self.identities
+    }
+
+    /// Returns the key of each of [`Self::identities`].
+    pub(super) fn list_identified_keys(&self) -> Vec<u32> {
+        let mut keys = Vec::with_capacity(self.identities.len());
+        append_indexes(&mut keys, self.identified_keys.iter().copied());
+        keys
+    }
+
     /// Returns the identity of `key`, which must be below the number of keys, if it has one.
     #[inline(always)]
     pub(super) fn find_identity(&self, key: u32) -> Option<&CellIdentity> {

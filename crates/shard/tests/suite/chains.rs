@@ -124,6 +124,13 @@ impl Chain {
             self.mutate_messages(pipeline.requests.iter_mut());
             let mut slices = Vec::from_iter(0..pipeline.requests.len());
             slices.shuffle(&mut self.random);
+            // Later blocks of the chain have templates that the first one's executor could bind too.
+            let pipelines = self.unsealed.iter().map(|it| &it.2).chain([&pipeline]);
+            for template in pipelines.flat_map(|it| it.templates.iter().flatten()) {
+                if self.random.random_bool(0.7) {
+                    self.serial_executor.bind_template(template);
+                }
+            }
             let mut replies = execute_requests(
                 &mut self.serial_executor,
                 &*self.runtime,

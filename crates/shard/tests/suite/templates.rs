@@ -75,7 +75,7 @@ fn request_is_short_only_with_the_seed_and_the_executor_of_the_chain() {
         let mut cluster = create_cluster(seed, forecast);
         preload_block(&mut cluster);
         cluster.run_until_idle();
-        assert!(cluster.sum_metric("template_bytes") > 0);
+        assert_eq!(cluster.sum_metric("bound_templates"), 2);
         start_block(&mut cluster);
         assert_eq!(finish_block(cluster), [hit_count, 0]);
     }
@@ -228,4 +228,30 @@ fn p5_mutated_template_is_refused_or_has_another_digest() {
         }
     }
     assert!((500..9500).contains(&refused_count), "{refused_count}");
+}
+
+/// The block's own templates are bound in the first chain's executor, whose memory the second reuses.
+#[test]
+fn p2_templates_that_a_chain_did_not_use_are_bound_again_a_few_times() {
+    for seed in 0..10 {
+        let mut cluster = create_cluster(seed, (SEED, 1));
+        preload_block(&mut cluster);
+        cluster.run_until_idle();
+        cluster.are_runs_withheld = false;
+        for chain_count in 1..=seed % 5 {
+            // These runs have other digests, but the same keys.
+            cluster.start_attempt(3);
+            cluster.finish_attempt("other runs");
+            cluster.live_attempts.attempts.clear();
+            cluster.queue_live_attempts(false);
+            cluster.run_until_idle();
+            assert_eq!(
+                cluster.sum_metric("bound_templates"),
+                2 * (chain_count + 1).min(3)
+            );
+        }
+        cluster.are_runs_withheld = true;
+        start_block(&mut cluster);
+        assert_eq!(finish_block(cluster), [2, 0]);
+    }
 }

@@ -60,7 +60,7 @@ fn preloaded_blocks_keep_every_promise_with_templates() {
             coverage.merge_counts(thread.unwrap().join().unwrap());
         }
     });
-    assert_counters_occur(&coverage, &["node.short_requests"]);
+    assert_counters_occur(&coverage, &["node.short_requests", "node.bound_templates"]);
 }
 
 /// P4: the backup of a paused executor lacks the templates that the short requests name.
