@@ -5,7 +5,7 @@ use std::iter::zip;
 
 use bytes::Bytes;
 use kiroa_planner::{AccessMarks, ChainProgram};
-use kiroa_types::{Access, AccessMode, AccessSets, Cells, Key, SlotState, take_varint};
+use kiroa_types::{Access, AccessMode, AccessSets, Cells, Key, SlotState};
 
 use super::{
     ExecutionError, RequestTemplate, SliceContext,
@@ -14,6 +14,7 @@ use super::{
     prefetched::PrefetchedValues,
     records::Records,
     serial_message::{CellGroup, ItemWriter, RequestHeader, find_frequent_cells},
+    serial_replies::merge_reply,
     short_request::{CellBitmaps, ShortItemWriter, append_short_header},
     slice::{DeclaredTransactions, ReadLayout},
 };
@@ -321,19 +322,16 @@ impl ChainSlice {
     }
 
     /// Takes over the statuses and changes in `reply`, or returns `None` if it is malformed.
-    pub(super) fn apply_reply(&mut self, mut reply: &[u8]) -> Option<()> {
-        take_varint(&mut reply).filter(|&count| count == self.dependent_count as u64)?;
-        let (statuses, mut position) = (reply.split_off(..self.dependent_count)?, 0);
+    pub(super) fn apply_reply(&mut self, reply: &[u8]) -> Option<()> {
+        let keys = self.request_keys.split_at(self.shared_count);
+        let statuses = merge_reply(reply, self.dependent_count, &mut self.cells, keys)?;
+        let mut position = 0;
         for (status, &is_dependent) in zip(&mut self.statuses, &self.is_dependent) {
             // The status of a dependent transaction is 0 until now.
             *status |= statuses.get(position).unwrap_or(&0) * is_dependent;
             position += usize::from(is_dependent);
         }
-        let (shared, private) = self.request_keys.split_at(self.shared_count);
-        for &key in private.iter().chain(shared) {
-            Datum::take(&mut reply)?.merge_into(&mut self.cells, key as usize);
-        }
-        reply.is_empty().then_some(())
+        Some(())
     }
 
     /// Returns the cells and the status of each transaction.

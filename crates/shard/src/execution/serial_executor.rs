@@ -335,10 +335,8 @@ impl SerialExecutor {
         }?;
         self.executed_count += statuses.len() as u64;
         if request.is_reply_required || !statuses.is_empty() || !request.cell_indexes.is_empty() {
-            let (slice, indexes) = (block.next_slice, request.cell_indexes);
-            block
-                .replies
-                .push_reply(slice, &statuses, cells, indexes, shared_count);
+            let cell_indexes = request.cell_indexes.split_at(shared_count);
+            (block.replies).push_reply(block.next_slice, &statuses, cells, cell_indexes);
         }
         cells.truncate_cells(self.window.count_block_entries());
         Some(())

@@ -1,4 +1,4 @@
-//! The messages between a slice and the serial executor. Numbers are varints unless stated.
+//! The full request of a slice to the serial executor. Numbers are varints unless stated.
 //!
 //! A *request* has `is_reply_required`, the number of cells in each [`CellGroup`], the identity of
 //! each shared cell, one [`Datum`] for each cell outside the last group, and then *items* in block
@@ -14,9 +14,6 @@
 //! A *layout* is a transaction's number of slots, then `reference << 2 | mode` for each. Reference 0
 //! is a variable cell, and any other is a cell plus 1. A variable cell has 2 bytes, or 4 in a
 //! request of more than 65,536 cells.
-//!
-//! A *reply* has the number of transactions, the status of each, then one datum for each private
-//! cell of the request and one for each shared cell.
 
 use kiroa_planner::CellIdentity;
 use kiroa_types::{
