@@ -248,7 +248,7 @@ impl<'a> Client<'a> {
                 self.preloaded.insert(block_hash, references);
             }
             // Without the delay, the block races with its batches.
-            if self.random.draw_bool(0.8) {
+            if (self.random).draw_bool(self.scenario.client.preload_lead_probability) {
                 let delay = self.scenario.latency + self.scenario.client.preload_lead;
                 self.resume_at = self.resume_at.max(now + delay);
             }

@@ -203,6 +203,8 @@ pub struct ClientProfile {
     pub preload_probability: f64,
     /// The time that shards usually get for a preloaded batch before its block is submitted.
     pub preload_lead: Duration,
+    /// The probability of that delay. Without it, a block is submitted together with its batches.
+    pub preload_lead_probability: f64,
     /// The probability that a preloaded block is submitted as a manifest, whose batches the client
     /// can supply again.
     pub batch_manifest_probability: f64,
@@ -245,6 +247,7 @@ impl Scenario {
                 reproposal_probability: 0.3,
                 preload_probability: 0.0,
                 preload_lead: Duration::ZERO,
+                preload_lead_probability: 0.8,
                 batch_manifest_probability: 0.0,
                 forwarding_probability: 0.0,
                 upload_probability: 0.0,

@@ -242,6 +242,7 @@ fn draw_client(seed: u64, random: &mut Random, interval: std::time::Duration) ->
         preload_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
         // About as long as a preparation and its keys take, so that the block races with both.
         preload_lead: millis(2),
+        preload_lead_probability: 0.8,
         batch_manifest_probability: 0.0,
         forwarding_probability: Random::new(seed, 4).choose_item(&[0.0, 0.0, 0.5, 1.0]),
         upload_probability: Random::new(seed, 40).choose_item(&[0.0, 0.5, 1.0, 1.0]),

@@ -17,8 +17,19 @@ fn build_preloading_scenario() -> Scenario {
 
 #[test]
 fn every_preloaded_block_commits_by_reference_without_a_fault() {
-    let (_, errors) = collect_errors(build_preloading_scenario(), "client.preloaded_block");
+    // A block that is submitted together with its batches can overtake one, and is rightly refused.
+    let mut scenario = build_preloading_scenario();
+    (
+        scenario.client.preload_lead_probability,
+        scenario.client.preload_lead,
+    ) = (1.0, millis(1));
+    let (_, errors) = collect_errors(scenario, "client.preloaded_block");
     assert_eq!(errors, [""; 0]);
+    let (_, errors) = collect_errors(build_preloading_scenario(), "client.preloaded_block");
+    assert!(
+        errors.iter().all(|it| it == "batch_unavailable"),
+        "{errors:?}"
+    );
 }
 
 #[test]
