@@ -253,12 +253,6 @@ def create_cluster(directory, genesis, *options, binary=None):
     return cluster
 
 
-def list_covered_heights(location):
-    """Returns the result of `kiroa restore --list`, and its (first, last) heights."""
-    result = run_kiroa("restore", "--from", location, "--list", is_checked=False)
-    return result, [(int(first), int(last)) for first, last in re.findall(r"heights +(\d+) to (\d+)", result.stdout)]
-
-
 def run_script(run_case):
     """`run_case` takes a directory, and returns whether the bug showed and a description."""
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
