@@ -56,6 +56,19 @@ impl SliceClasses {
         }
     }
 
+    /// Gives the credited keys with `indexes` the `fingerprints`. Returns `None` if one of those then
+    /// belongs to two keys.
+    pub fn replace_classes(mut self, indexes: &[u32], fingerprints: &[u32]) -> Option<Self> {
+        for (&index, &fingerprint) in indexes.iter().zip(fingerprints) {
+            self.entries[index as usize] = encode_entry(fingerprint, AccessMode::Credit);
+        }
+        let is_unique = |&fingerprint: &u32| {
+            let is_match = |&entry| u32::from(get_fingerprint(entry) == fingerprint);
+            self.entries.iter().map(is_match).sum::<u32>() == 1
+        };
+        fingerprints.iter().all(is_unique).then_some(self)
+    }
+
     /// Returns the partition of each key. Within a partition, the summary lists keys in this order.
     pub(crate) fn iter_partitions(&self) -> impl Iterator<Item = usize> {
         self.entries.iter().copied().map(get_partition)

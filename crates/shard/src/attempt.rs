@@ -224,6 +224,59 @@ impl SliceState {
         }
     }
 
+    /// Starts the `reads` of `slice`, by partition, as far as it has no early values.
+    fn start_reads(
+        &mut self,
+        slice: u16,
+        (reads, changed_keys): (Vec<KeyList>, &[ChangedKeys]),
+        (exchange, (is_read_version_staged, is_parent_committed)): (&Exchange, (bool, bool)),
+        scope: &mut Scope<'_>,
+    ) {
+        for (partition, keys) in (0..).zip(reads) {
+            let advised = (exchange.assignment())
+                .and_then(|assignment| assignment.read_replicas.get(usize::from(partition)));
+            let advised = advised.map_or(&[][..], Vec::as_slice);
+            let replicas = &scope.environment.partitions[usize::from(partition)];
+            let mut read = PartitionRead::new(partition, keys, replicas, advised, slice.into());
+            if let Some(early) = self.early_values.get_mut(usize::from(partition))
+                && !read.keys.is_empty()
+            {
+                let counters = &mut scope.environment.counters;
+                let has_same_keys = |(keys, _): &(KeyList, _)| {
+                    std::ptr::eq(keys.as_keys(), read.keys.as_keys()) || *keys == read.keys
+                };
+                read.values = early.take().filter(has_same_keys).map(|it| it.1);
+                counters.early_read_hits += u64::from(read.values.is_some());
+                counters.early_read_misses += u64::from(read.values.is_none());
+                counters.prefetched_keys += read.values.as_ref().map_or(0, |it| it.len() as u64);
+            }
+            if is_read_version_staged {
+                read.start_timer(scope.now);
+            }
+            let stored = self
+                .stored_keys
+                .get(usize::from(partition))
+                .and_then(Option::as_ref);
+            if stored.is_some() && read.values.is_some() && !read.keys.is_empty() {
+                let environment = &scope.environment;
+                let replicas =
+                    (read.iter_nodes()).filter(|it| !environment.unreachable.contains(it));
+                let deadline = scope.now + environment.hedge_policy.min_delay;
+                self.retention_wait.add_replicas(replicas, deadline);
+            }
+            let changed = changed_keys.get(usize::from(partition));
+            let changed = changed.filter(|_| stored.is_none());
+            read.credited_keys = changed
+                .filter(|_| scope.outbox.get_protocol_version() >= 7)
+                .and_then(|it| it.select_keys(true));
+            scope.start_read(slice, &mut read, stored, is_parent_committed);
+            if let Some(changed) = changed {
+                scope.send_changed_keys(&read, changed);
+            }
+            self.reads.push(read);
+        }
+    }
+
     /// Passes on the inputs that have become complete, and starts a job if there is work.
     fn advance_slice(&mut self, slice: u16, scope: &mut Scope<'_>) {
         if let Some(verdicts) = (self.verification.as_ref()).and_then(|it| it.collect_verdicts()) {
@@ -361,7 +414,9 @@ impl Attempt {
                 continue;
             };
             scope.record_stage(Stage::Assigned);
+            let mut classes = None;
             let declaration = preparations.take_batch(digest).map(|batch| {
+                classes = batch.classes;
                 scope.environment.counters.prepared_slices += 1;
                 state.stored_keys = batch.stored_keys;
                 state.early_values = batch.early_reads.into_values(scope.live);
@@ -370,9 +425,19 @@ impl Attempt {
                     .and_then(|(template, chain)| template.select_for_chain(&chain));
                 batch.declaration
             });
-            let executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
+            let mut executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
                 .with_declaration(declaration)
                 .with_template(state.template.clone());
+            // A paged replica needs the changed keys, which the job of the summary lists.
+            if self.summarized_slices.contains(&slice)
+                && scope.environment.key_subscribers.is_empty()
+                && let Some(reads) = classes.and_then(|classes| executor.skip_summary(classes))
+            {
+                scope.environment.counters.skipped_summaries += 1;
+                scope.record_stage(Stage::Summarized);
+                let flags = (self.is_read_version_staged, self.is_parent_committed);
+                state.start_reads(slice, (reads, &[]), (&self.exchange, flags), scope);
+            }
             (state.executor, state.verification) = (Some(Box::new(executor)), Some(run.clone()));
             state.run = Some(run.clone());
             state.advance_slice(slice, scope);
@@ -586,46 +651,12 @@ impl Attempt {
             }
             scope.record_stage(Stage::Summarized);
         }
-        for (partition, keys) in (0..).zip(std::mem::take(&mut progress.reads)) {
-            let advised = (self.exchange.assignment())
-                .and_then(|assignment| assignment.read_replicas.get(usize::from(partition)));
-            let advised = advised.map_or(&[][..], Vec::as_slice);
-            let replicas = &scope.environment.partitions[usize::from(partition)];
-            let mut read = PartitionRead::new(partition, keys, replicas, advised, slice.into());
-            if let Some(early) = state.early_values.get_mut(usize::from(partition))
-                && !read.keys.is_empty()
-            {
-                let counters = &mut scope.environment.counters;
-                read.values = early.take().filter(|it| it.0 == read.keys).map(|it| it.1);
-                counters.early_read_hits += u64::from(read.values.is_some());
-                counters.early_read_misses += u64::from(read.values.is_none());
-                counters.prefetched_keys += read.values.as_ref().map_or(0, |it| it.len() as u64);
-            }
-            if self.is_read_version_staged {
-                read.start_timer(scope.now);
-            }
-            let stored = state
-                .stored_keys
-                .get(usize::from(partition))
-                .and_then(Option::as_ref);
-            if stored.is_some() && read.values.is_some() && !read.keys.is_empty() {
-                let environment = &scope.environment;
-                let replicas =
-                    (read.iter_nodes()).filter(|it| !environment.unreachable.contains(it));
-                let deadline = scope.now + environment.hedge_policy.min_delay;
-                state.retention_wait.add_replicas(replicas, deadline);
-            }
-            let changed = completion.changed_keys.get(usize::from(partition));
-            let changed = changed.filter(|_| stored.is_none());
-            read.credited_keys = changed
-                .filter(|_| scope.outbox.get_protocol_version() >= 7)
-                .and_then(|it| it.select_keys(true));
-            scope.start_read(slice, &mut read, stored, self.is_parent_committed);
-            if let Some(changed) = changed {
-                scope.send_changed_keys(&read, changed);
-            }
-            state.reads.push(read);
-        }
+        let reads = (
+            std::mem::take(&mut progress.reads),
+            &completion.changed_keys[..],
+        );
+        let flags = (self.is_read_version_staged, self.is_parent_committed);
+        state.start_reads(slice, reads, (&self.exchange, flags), scope);
         send_results(
             slice,
             progress,

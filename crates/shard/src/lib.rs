@@ -25,7 +25,8 @@ mod verification_meter;
 
 pub use execution::{
     DependencyMessage, ExecutionError, ExecutorInput, ParsedTemplate, Progress, RequestTemplate,
-    SERIAL_SLICE, SerialExecutor, SliceContext, SliceExecutor, UnorderedDeclaration,
+    SERIAL_SLICE, SerialExecutor, SliceContext, SliceExecutor, UnorderedClasses,
+    UnorderedDeclaration,
 };
 pub use options::ShardOptions;
 pub use request::{BatchTooLarge, ShardRequest, ShardResponse};

@@ -18,7 +18,7 @@ use kiroa_types::{
 };
 
 use crate::{
-    RequestTemplate, Shard, ShardCompletion, ShardOptions, UnorderedDeclaration,
+    RequestTemplate, Shard, ShardCompletion, ShardOptions, UnorderedClasses, UnorderedDeclaration,
     attempt::Environment, early_reads::EarlyReads, shard::Completion, templates::SentTemplate,
     verification::Verification,
 };
@@ -44,6 +44,8 @@ pub(crate) struct PreparedBatch {
     run_bytes: u32,
     /// The seed of the last summary that was started.
     summary_seed: Option<Hash>,
+    /// Those of the last summary that was sent.
+    pub(crate) classes: Option<UnorderedClasses>,
 }
 
 impl PreparedBatch {
@@ -73,7 +75,7 @@ pub(crate) struct PreparationCompletion {
 }
 
 /// The result of a summary's job.
-pub(crate) struct SummaryCompletion(Option<BatchSummary>);
+pub(crate) struct SummaryCompletion(Option<Box<(BatchSummary, UnorderedClasses)>>);
 
 /// The preparations by the digest of their batch. Each serves the first slice that names it.
 pub(crate) struct Preparations {
@@ -117,6 +119,7 @@ fn prepare_batch(
         is_whole_batch: run.is_whole_batch,
         run_bytes: run.run_bytes,
         summary_seed: None,
+        classes: None,
     })
 }
 
@@ -256,15 +259,18 @@ impl Preparations {
             );
             outbox.run_job(JobClass::Bulk { height }, move || {
                 let summary = (declaration.upgrade())
-                    .and_then(|it| it.encode_summary(&Fingerprinter::new(&seed)));
-                let batch = summary.map(|summary| BatchSummary {
-                    run_digest,
-                    transaction_count,
-                    is_whole_batch,
-                    run_bytes,
-                    seed,
-                    build,
-                    summary,
+                    .and_then(|it| it.summarize_keys(&Fingerprinter::new(&seed)));
+                let batch = summary.map(|(summary, classes)| {
+                    let message = BatchSummary {
+                        run_digest,
+                        transaction_count,
+                        is_whole_batch,
+                        run_bytes,
+                        seed,
+                        build,
+                        summary,
+                    };
+                    Box::new((message, classes))
                 });
                 ShardCompletion(Completion::Summarized(SummaryCompletion(batch)))
             });
@@ -278,13 +284,14 @@ impl Preparations {
         environment: &Environment,
         outbox: &mut Outbox<Shard>,
     ) {
-        if let Some((batch, forecast)) = batch.zip(environment.forecast)
-            && batch.seed == forecast.seed
-            && self.cache.get_mut(&batch.run_digest).is_some()
+        if let Some(((message, classes), forecast)) = batch.map(|it| *it).zip(environment.forecast)
+            && message.seed == forecast.seed
+            && let Some(batch) = self.find_batch(&message.run_digest)
         {
+            batch.classes = Some(classes);
             outbox.send_message(
                 get_epoch_owner(forecast.epoch),
-                Message::BatchSummary(batch),
+                Message::BatchSummary(message),
             );
         }
     }

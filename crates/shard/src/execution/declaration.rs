@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiroa_planner::{Fingerprinter, encode_unordered_summary};
+use kiroa_planner::{Fingerprinter, KeyDigest, SliceClasses, encode_unordered_summary};
 use kiroa_types::{
     AccessMode, AccessSets, Key, KeyList, Partitioning, Runtime, limits::MAX_BLOCK_ACCESSES,
 };
@@ -28,6 +28,13 @@ pub struct UnorderedDeclaration {
     placeholder_keys: Vec<u32>,
     /// The indexes of the accesses to them.
     placeholder_accesses: Vec<u32>,
+}
+
+/// The classes and the key digest of an [`UnorderedDeclaration`], with its placeholders.
+pub struct UnorderedClasses {
+    fingerprinter: Fingerprinter,
+    classes: SliceClasses,
+    key_digest: KeyDigest,
 }
 
 impl UnorderedDeclaration {
@@ -87,16 +94,25 @@ impl UnorderedDeclaration {
         lists.iter().map(|keys| KeyList::from_keys(keys)).collect()
     }
 
-    /// Returns the summary from which a coordinator derives that of the slice, unless there are too
-    /// many placeholders.
-    pub fn encode_summary(&self, fingerprinter: &Fingerprinter) -> Option<Bytes> {
-        let layout = &self.layout;
-        encode_unordered_summary(
+    /// Returns the summary from which a coordinator derives that of the slice, and the classes with
+    /// which the slice then reads its program. Returns `None` if there are too many placeholders.
+    pub fn summarize_keys(
+        &self,
+        fingerprinter: &Fingerprinter,
+    ) -> Option<(Bytes, UnorderedClasses)> {
+        let (layout, key_digest) = (&self.layout, digest_slice(&self.sets, &self.layout));
+        let summary = encode_unordered_summary(
             (&layout.keys, &layout.key_modes),
             &self.placeholder_keys,
-            (layout.key_indexes.len(), digest_slice(&self.sets, layout)),
+            (layout.key_indexes.len(), key_digest),
             fingerprinter,
-        )
+        )?;
+        let classes = UnorderedClasses {
+            fingerprinter: *fingerprinter,
+            classes: layout.classify_keys(fingerprinter),
+            key_digest,
+        };
+        Some((summary, classes))
     }
 
     /// Returns the access sets, their layout, and the key indexes of the placeholders.
@@ -106,10 +122,21 @@ impl UnorderedDeclaration {
 
     /// Returns the approximate memory.
     pub(crate) fn count_bytes(&self) -> usize {
-        // Each access has an index, and each key is in the layout and in a read.
+        // Each access has an index, and each key is in the layout, in a read and in the classes.
         self.sets.accesses.capacity() * (size_of::<kiroa_types::Access>() + 2 * size_of::<u32>())
             + self.sets.ends.capacity() * size_of::<u32>()
-            + self.layout.keys.len() * 2 * (size_of::<Key>() + size_of::<u32>())
+            + self.layout.keys.len() * (2 * size_of::<Key>() + 3 * size_of::<u32>())
+    }
+
+    /// Returns the key of each placeholder in the block of `context`.
+    fn resolve_placeholders(&self, context: &SliceContext) -> Vec<Key> {
+        let placeholders = self
+            .placeholder_keys
+            .iter()
+            .map(|&it| &self.layout.keys[it as usize]);
+        Vec::from_iter(
+            placeholders.map(|it| context.runtime.resolve_placeholder(&context.block, it)),
+        )
     }
 
     /// Replaces the placeholders with the keys of the block in `context`. The result equals that of
@@ -117,36 +144,70 @@ impl UnorderedDeclaration {
     ///
     /// Returns `None` if the slice may already have one of those keys, which would need one cell.
     pub(super) fn bind_to_block(
-        mut self,
+        self,
         context: &SliceContext,
         transactions: Arc<[Bytes]>,
     ) -> Option<Declaration> {
-        let keys = &mut self.layout.keys;
-        let mut prefixes = foldhash::HashSet::default();
-        for &index in &self.placeholder_keys {
-            let key = &mut keys[index as usize];
-            *key = context.runtime.resolve_placeholder(&context.block, key);
-            prefixes.insert(key.get_prefix());
-        }
-        let matches = keys
+        let resolved = self.resolve_placeholders(context);
+        let prefixes = foldhash::HashSet::from_iter(resolved.iter().map(Key::get_prefix));
+        let (declared, layout, reads) = self.replace_placeholders(&resolved, context, transactions);
+        let matches = (layout.keys.iter()).filter(|key| prefixes.contains(&key.get_prefix()));
+        (matches.count() == prefixes.len()).then_some((declared, layout, reads))
+    }
+
+    /// As [`Self::bind_to_block`], with the slice's classes and key digest. It reads 4 bytes of each
+    /// key instead of 32 three times, and fails if `classes` have another seed than the chain.
+    pub(super) fn bind_with_classes(
+        self,
+        unordered: UnorderedClasses,
+        context: &SliceContext,
+        transactions: Arc<[Bytes]>,
+    ) -> Result<(Declaration, SliceClasses, KeyDigest), Box<Self>> {
+        let (resolved, mut key_digest) = (self.resolve_placeholders(context), unordered.key_digest);
+        let fingerprints = resolved
             .iter()
-            .filter(|key| prefixes.contains(&key.get_prefix()));
-        if matches.count() != prefixes.len() {
-            return None;
+            .map(|key| context.fingerprinter.compute_fingerprint(key));
+        let classes = (unordered.classes)
+            .replace_classes(&self.placeholder_keys, &Vec::from_iter(fingerprints))
+            .filter(|_| context.is_chained && unordered.fingerprinter == context.fingerprinter);
+        let Some(classes) = classes else {
+            return Err(Box::new(self));
+        };
+        for (&index, key) in self.placeholder_keys.iter().zip(&resolved) {
+            key_digest.toggle_key(index, &self.layout.keys[index as usize]);
+            key_digest.toggle_key(index, key);
         }
-        for &access in &self.placeholder_accesses {
-            let key = self.layout.key_indexes[access as usize];
-            self.sets.accesses[access as usize].key = keys[key as usize];
+        Ok((
+            self.replace_placeholders(&resolved, context, transactions),
+            classes,
+            key_digest,
+        ))
+    }
+
+    fn replace_placeholders(
+        mut self,
+        resolved: &[Key],
+        context: &SliceContext,
+        transactions: Arc<[Bytes]>,
+    ) -> Declaration {
+        for (&index, &key) in self.placeholder_keys.iter().zip(resolved) {
+            self.layout.keys[index as usize] = key;
+        }
+        if context.is_chained {
+            // A slice of a chain finds its keys and modes in the layout.
+            self.sets.accesses.clear();
+        } else {
+            for &access in &self.placeholder_accesses {
+                let key = self.layout.key_indexes[access as usize];
+                self.sets.accesses[access as usize].key = self.layout.keys[key as usize];
+            }
         }
         let declared = DeclaredTransactions {
-            fingerprints: match context.is_chained {
-                true => Vec::new(),
-                false => compute_fingerprints(&self.sets, &context.fingerprinter),
-            },
+            fingerprints: compute_fingerprints(&self.sets, &context.fingerprinter),
             transactions,
             sets: self.sets,
         };
-        Some((declared, self.layout, self.reads))
+        (declared, self.layout, self.reads)
     }
 }
 

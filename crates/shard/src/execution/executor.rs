@@ -12,7 +12,7 @@ use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
     ChangedKeys, FULL_REQUEST_ROUND, RequestTemplate, SERIAL_SLICE, SHORT_REQUEST_ROUND,
-    SliceContext, UnorderedDeclaration,
+    SliceContext, UnorderedClasses, UnorderedDeclaration,
     chain_slice::ChainSlice,
     component_slice::{ComponentSlice, ComponentStep, Payloads},
     declaration::Declaration,
@@ -199,6 +199,25 @@ impl SliceExecutor {
         // Identities of another seed would name other cells than those of the other slices (P2).
         let template = template.filter(|it| it.fingerprinter == self.context.fingerprinter);
         Self { template, ..self }
+    }
+
+    /// Replaces the first step of a new executor whose summary the coordinator has, given the
+    /// `classes` of its declaration. That needs no job. Returns [`Progress::reads`], or `None` if the
+    /// executor must take that step after all.
+    pub fn skip_summary(&mut self, classes: UnorderedClasses) -> Option<Vec<KeyList>> {
+        let Phase::Created(unordered) = &mut self.phase else {
+            panic!("only a new executor skips its summary");
+        };
+        let bound = Arc::try_unwrap(unordered.take()?).and_then(|declaration| {
+            (declaration.bind_with_classes(classes, &self.context, self.transactions.clone()))
+                .map_err(Arc::from)
+        });
+        let ((declared, layout, reads), classes, key_digest) = bound
+            .map_err(|declaration| *unordered = Some(declaration))
+            .ok()?;
+        (self.declared, self.key_digest) = (Some((Arc::new(declared), layout)), Some(key_digest));
+        self.phase = Phase::Declared(Some(classes));
+        Some(reads)
     }
 
     /// Stores `input`, unless it repeats an earlier one.

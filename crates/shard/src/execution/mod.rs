@@ -24,7 +24,7 @@ mod task;
 mod template;
 
 pub(crate) use changed_keys::ChangedKeys;
-pub use declaration::UnorderedDeclaration;
+pub use declaration::{UnorderedClasses, UnorderedDeclaration};
 pub use executor::{DependencyMessage, ExecutionError, ExecutorInput, Progress, SliceExecutor};
 pub use kiroa_protocol::SERIAL_SLICE;
 pub use serial_executor::SerialExecutor;

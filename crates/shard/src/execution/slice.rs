@@ -36,6 +36,7 @@ pub struct SliceContext {
 /// Transactions in block order, with their access sets.
 pub(super) struct DeclaredTransactions {
     pub(super) transactions: Arc<[Bytes]>,
+    /// A prepared slice of a chain has only their `ends`.
     pub(super) sets: AccessSets,
     /// One for each access. A slice of a chain needs none.
     pub(super) fingerprints: Vec<u32>,

@@ -180,3 +180,45 @@ fn keys_wait_until_the_shard_executes_no_final_block() {
     cluster.deliver_packet(heartbeat);
     assert_eq!(count_key_messages(&cluster), 6);
 }
+
+#[test]
+fn p4_slice_that_skips_its_summary_sends_the_same_request_unless_the_fee_recipient_is_a_sender() {
+    let config = WorkloadConfig::new(WorkloadKind::Uniform, 1, 300, 120);
+    let mut workload = Workload::new(config).unwrap();
+    let reference = Reference::new(Arc::new(Ledger), &**workload.genesis());
+    let block = workload.generate_block().unwrap();
+    let sender = *block
+        .iter_transactions()
+        .find_map(Transaction::parse)
+        .unwrap()
+        .body
+        .sender;
+    for (fee_recipient, is_seed_equal) in [([9; 32], true), ([9; 32], false), (sender, true)] {
+        let block = replace_fee_recipient(&block, fee_recipient);
+        let expected = trace_slice(&block, &reference, true, None);
+        let mut pipeline = Pipeline::new(Arc::new(Ledger), &block, 1, FINGERPRINT_BITS, true);
+        let fingerprinter = match is_seed_equal {
+            true => pipeline.context.fingerprinter,
+            false => Fingerprinter::new(&Hash([7; 32])),
+        };
+        let declaration = declare_block(&block);
+        let (_, classes) = declaration.summarize_keys(&fingerprinter).unwrap();
+        let executor = pipeline.executors.remove(0);
+        let mut executor = executor.with_declaration(Some(Arc::new(declaration)));
+        match executor.skip_summary(classes) {
+            Some(reads) => {
+                assert!(reads == expected[0].reads && is_seed_equal && fee_recipient != sender)
+            }
+            None => {
+                assert!(!is_seed_equal || fee_recipient == sender);
+                assert_eq!(executor.run_steps().unwrap(), expected[0]);
+            }
+        }
+        pipeline.route_progress(0, expected[0].clone(), &reference);
+        let mut planner = ChainPlanner::new();
+        planner.push_block(1, 0, &pipeline.summaries).unwrap();
+        pipeline.push_programs(&planner.plan_blocks(1).remove(0).programs);
+        (pipeline.inputs.into_iter()).for_each(|(_, input)| executor.push_input(input));
+        assert_eq!(executor.run_steps().unwrap(), expected[1]);
+    }
+}

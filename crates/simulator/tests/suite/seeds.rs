@@ -50,7 +50,7 @@ const REQUIRED_COUNTERS: &str = "
     split.completed check.seal check.election_under_seal check.retirement fault.during_handover
     rules.scheduled rules.block_of_version_2 stop.outdated_rules
     client.batch_manifest check.early_values node.early_read_hits node.early_read_misses
-    node.batch_summary_hits node.batch_summary_misses node.compared_blocks
+    node.batch_summary_hits node.batch_summary_misses node.compared_blocks node.skipped_summaries
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.

@@ -50,7 +50,7 @@ pub(crate) struct Pipeline {
     pub(crate) requests: Vec<Bytes>,
     /// The template of each slice whose request is short.
     pub(crate) templates: Vec<Option<Arc<ParsedTemplate>>>,
-    context: Arc<SliceContext>,
+    pub(crate) context: Arc<SliceContext>,
     /// Each input with its slice.
     pub(crate) inputs: Vec<(usize, ExecutorInput)>,
     pub(crate) contributions: Vec<Contribution>,
