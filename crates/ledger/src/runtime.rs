@@ -366,6 +366,10 @@ impl CompactRuntime for Ledger {
         }
     }
 
+    fn has_height_only_records(&self) -> bool {
+        true
+    }
+
     fn append_expected_record(&self, height: u64, transaction: &[u8], record: &mut Vec<u8>) {
         let context = BlockContext {
             height,

@@ -414,9 +414,11 @@ impl Attempt {
                 continue;
             };
             scope.record_stage(Stage::Assigned);
-            let mut classes = None;
+            let (mut classes, mut records) = (None, None);
             let declaration = preparations.take_batch(digest).map(|batch| {
                 classes = batch.classes;
+                records = batch.early_records.into_records(scope.live.session.height);
+                scope.environment.counters.early_record_hits += u64::from(records.is_some());
                 scope.environment.counters.prepared_slices += 1;
                 state.stored_keys = batch.stored_keys;
                 state.early_values = batch.early_reads.into_values(scope.live);
@@ -427,6 +429,7 @@ impl Attempt {
             });
             let mut executor = SliceExecutor::new(context, slice as u8, run.transactions.clone())
                 .with_declaration(declaration)
+                .with_records(records)
                 .with_template(state.template.clone());
             // A paged replica needs the changed keys, which the job of the summary lists.
             if self.summarized_slices.contains(&slice)

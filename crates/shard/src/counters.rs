@@ -11,6 +11,7 @@ kiroa_protocol::define_counters! {
     serial_blocks: "Blocks that this shard started as their serial executor.",
     prepared_slices: "Slices whose access sets were derived before their block was ordered.",
     skipped_summaries: "Prepared slices that needed no job before their program.",
+    early_record_hits: "Prepared slices whose records were derived before their block.",
     early_read_hits: "Reads of prepared slices whose values had arrived before their block.",
     early_read_misses: "Reads of prepared slices that had to follow their assignment.",
     stored_reads: "Reads that named a preloaded batch's keys by their digest, and were answered.",

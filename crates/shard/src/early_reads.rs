@@ -10,8 +10,8 @@ use kiroa_types::{KeyList, NodeId, ValueList};
 
 use crate::{Shard, attempt::Environment, preparation::StoredKeys};
 
-/// A batch is read at no more points than this, because it may never be ordered.
-const MAX_POINT_COUNT: usize = 3;
+/// A batch is prepared for no more blocks than this, because it may never be ordered.
+pub(crate) const MAX_POINT_COUNT: usize = 3;
 /// An unanswered request is repeated once, at the first heartbeat after this time.
 const RETRY_DELAY: Duration = Duration::from_millis(30);
 

@@ -299,13 +299,20 @@ impl Intake {
         (self.template_sender).send_templates(forecast, chain, batches, outbox);
     }
 
+    /// Starts to derive the records of the preloaded batches for the next height.
+    pub(crate) fn start_records(&mut self, outbox: &mut Outbox<Shard>) {
+        (self.preparations).start_records(&self.runtime, self.committed_height + 1, outbox);
+    }
+
     pub(crate) fn is_verifying(&self) -> bool {
         self.verification_job_count > 0
     }
 
     pub(crate) fn handle_verdicts(&mut self, chunk: VerifiedChunk, outbox: &mut Outbox<Shard>) {
         self.verification_job_count -= 1;
-        chunk.store_verdicts();
+        if chunk.store_verdicts() {
+            self.preparations.request_pass();
+        }
         self.verify_stored_runs(outbox);
     }
 

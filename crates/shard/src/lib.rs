@@ -6,6 +6,7 @@
 mod attempt;
 mod counters;
 mod early_reads;
+mod early_records;
 mod exchange;
 mod execution;
 mod intake;

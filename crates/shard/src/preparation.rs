@@ -19,7 +19,11 @@ use kiroa_types::{
 
 use crate::{
     RequestTemplate, Shard, ShardCompletion, ShardOptions, UnorderedClasses, UnorderedDeclaration,
-    attempt::Environment, early_reads::EarlyReads, shard::Completion, templates::SentTemplate,
+    attempt::Environment,
+    early_reads::EarlyReads,
+    early_records::{EarlyRecords, RecordsCompletion},
+    shard::Completion,
+    templates::SentTemplate,
     verification::Verification,
 };
 
@@ -39,6 +43,7 @@ pub(crate) struct PreparedBatch {
     pub(crate) template_bytes: Option<usize>,
     pub(crate) template: Option<SentTemplate>,
     pub(crate) early_reads: EarlyReads,
+    pub(crate) early_records: EarlyRecords,
     transaction_count: u32,
     is_whole_batch: bool,
     run_bytes: u32,
@@ -56,6 +61,7 @@ impl PreparedBatch {
             + key_bytes
             + self.template_bytes.unwrap_or(0)
             + self.early_reads.count_bytes()
+            + self.early_records.count_bytes()
     }
 }
 
@@ -93,7 +99,7 @@ const MAX_UNSENT_COUNT: usize = 1 << 10;
 
 fn prepare_batch(
     runtime: &dyn Runtime,
-    run: &Verification,
+    run: &Arc<Verification>,
     partitioning: Partitioning,
     min_stored_key_count: usize,
 ) -> Option<PreparedBatch> {
@@ -111,6 +117,7 @@ fn prepare_batch(
     let lists = declaration.list_keys(partitioning).into_iter();
     Some(PreparedBatch {
         stored_keys: lists.map(describe_keys).collect(),
+        early_records: EarlyRecords::new(run),
         early_reads: EarlyReads::new(declaration.get_reads()),
         template_bytes: RequestTemplate::estimate_bytes(&declaration, min_stored_key_count),
         template: None,
@@ -337,10 +344,43 @@ impl Preparations {
         partition: u16,
         values: ValueList,
     ) {
-        if let Some(Preparation::Finished(batch)) = self.cache.get_mut(&id.run_digest) {
-            batch.early_reads.insert_values(id.point, partition, values);
+        self.update_batch(&id.run_digest, |batch| {
+            batch.early_reads.insert_values(id.point, partition, values)
+        });
+    }
+
+    /// Starts to derive the records of the verified batches at `height`, if `runtime` permits that.
+    pub(crate) fn start_records(
+        &mut self,
+        runtime: &Arc<dyn Runtime>,
+        height: u64,
+        outbox: &mut Outbox<Shard>,
+    ) {
+        if !(runtime.get_compact_form()).is_some_and(|it| it.has_height_only_records()) {
+            return;
+        }
+        for digest in self.list_recent_digests() {
+            if let Some(batch) = self.find_batch(&digest) {
+                batch
+                    .early_records
+                    .start_job(runtime, (digest, height), outbox);
+            }
+        }
+    }
+
+    pub(crate) fn insert_records(&mut self, completion: RecordsCompletion) {
+        let digest = completion.run_digest;
+        self.update_batch(&digest, |batch| {
+            batch.early_records.handle_completion(completion)
+        });
+    }
+
+    /// Applies `update` to the finished preparation with `digest`, and counts its memory again.
+    fn update_batch(&mut self, digest: &Hash, update: impl FnOnce(&mut PreparedBatch)) {
+        if let Some(batch) = self.find_batch(digest) {
+            update(batch);
             let byte_count = batch.count_bytes();
-            self.cache.resize_value(&id.run_digest, byte_count);
+            self.cache.resize_value(digest, byte_count);
         }
     }
 

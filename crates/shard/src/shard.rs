@@ -15,6 +15,7 @@ use crate::{
     ExecutorInput, SerialExecutor, ShardOptions, ShardRequest, ShardResponse,
     attempt::{Attempt, Environment, Scope, StepsCompletion},
     counters::Counters,
+    early_records::RecordsCompletion,
     intake::{Intake, RunCompletion},
     path_probes::{PathProbes, ProbeCompletion},
     prefetch::HedgePolicy,
@@ -50,6 +51,7 @@ pub(crate) enum Completion {
     Run(RunCompletion),
     Prepared(PreparationCompletion),
     Summarized(SummaryCompletion),
+    Records(RecordsCompletion),
     Template(TemplateCompletion),
     Probe(ProbeCompletion),
 }
@@ -402,6 +404,7 @@ impl Shard {
                 self.intake.preparations.handle_completion(completion);
                 self.request_forecast(outbox);
             }
+            Completion::Records(completion) => self.intake.preparations.insert_records(completion),
             Completion::Summarized(completion) => {
                 (self.intake.preparations).send_summary(completion, &self.environment, outbox)
             }
@@ -439,6 +442,7 @@ impl Shard {
             {
                 let point = ReadPoint::from_watermark(live_attempts);
                 preparations.send_early_reads((now, point), &self.environment, outbox);
+                self.intake.start_records(outbox);
             }
         }
     }

@@ -145,13 +145,20 @@ impl VerificationJob {
 }
 
 impl VerifiedChunk {
-    /// Stores the verdicts in their verification, if it still has an owner.
-    pub(crate) fn store_verdicts(self) {
+    /// Stores the verdicts in their verification, if it still has an owner. Returns whether that is
+    /// complete now.
+    pub(crate) fn store_verdicts(self) -> bool {
         if let Some(verification) = self.job.verification.upgrade()
             && !self.verdicts.is_empty()
         {
             verification.chunks[self.job.chunk].get_or_init(|| self.verdicts);
+            return verification
+                .chunks
+                .iter()
+                .rev()
+                .all(|it| it.get().is_some());
         }
+        false
     }
 }
 

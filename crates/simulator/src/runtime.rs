@@ -259,6 +259,10 @@ impl CompactRuntime for ObservedLedger {
             .append_record(context, transaction, is_verified, record);
     }
 
+    fn has_height_only_records(&self) -> bool {
+        self.get_ledger().has_height_only_records()
+    }
+
     fn append_expected_record(&self, height: u64, transaction: &[u8], record: &mut Vec<u8>) {
         record.push(true.into());
         append_varint(record, FixedState::default().hash_one(transaction));

@@ -152,6 +152,12 @@ pub trait CompactRuntime {
     /// that ahead of the block, and afterwards only the records that differ. It affects no result.
     fn append_expected_record(&self, _height: u64, _transaction: &[u8], _record: &mut Vec<u8>) {}
 
+    /// Returns whether [`Self::append_record`] uses nothing of its context but the height. A shard
+    /// then derives the records of a preloaded batch for the next height, before the batch is ordered.
+    fn has_height_only_records(&self) -> bool {
+        false
+    }
+
     /// Has the effects and the status of [`Runtime::execute_transaction`] on the transaction of
     /// `record`, with the same slots. It must not panic, whatever the bytes of `record`.
     fn execute_record(

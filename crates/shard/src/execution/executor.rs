@@ -201,6 +201,14 @@ impl SliceExecutor {
         Self { template, ..self }
     }
 
+    /// Gives a new executor of a chain the `records` that it would derive from its verdicts.
+    #[must_use]
+    pub(crate) fn with_records(self, records: Option<Records>) -> Self {
+        assert!(matches!(self.phase, Phase::Created(_)));
+        let records = records.filter(|_| self.context.is_chained);
+        Self { records, ..self }
+    }
+
     /// Replaces the first step of a new executor whose summary the coordinator has, given the
     /// `classes` of its declaration. That needs no job. Returns [`Progress::reads`], or `None` if the
     /// executor must take that step after all.

@@ -27,6 +27,7 @@ pub(crate) use changed_keys::ChangedKeys;
 pub use declaration::{UnorderedClasses, UnorderedDeclaration};
 pub use executor::{DependencyMessage, ExecutionError, ExecutorInput, Progress, SliceExecutor};
 pub use kiroa_protocol::SERIAL_SLICE;
+pub(crate) use records::Records;
 pub use serial_executor::SerialExecutor;
 pub(crate) use short_request::{
     FULL_REQUEST_ROUND, MISSING_TEMPLATE_ROUND, SHORT_REQUEST_ROUND, TEMPLATE_REQUEST_ROUND,

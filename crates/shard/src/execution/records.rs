@@ -9,14 +9,14 @@ use kiroa_types::{BlockContext, Runtime};
 use super::ExecutionError;
 
 /// One record for each transaction of a slice, in block order.
-pub(super) struct Records {
+pub(crate) struct Records {
     bytes: Vec<u8>,
     ends: Vec<usize>,
 }
 
 impl Records {
     /// Derives the records of `transactions`, which must be as many as `verdicts`.
-    pub(super) fn new(
+    pub(crate) fn new(
         runtime: &dyn Runtime,
         context: &BlockContext,
         transactions: &[Bytes],
@@ -30,6 +30,11 @@ impl Records {
                 runtime.append_record(context, &transactions[index], verdicts[index], record)
             },
         ))
+    }
+
+    /// Returns the memory.
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.bytes.capacity() + size_of_val(&self.ends[..])
     }
 
     /// Collects `count` records, each of which `append_record` appends to an empty buffer.

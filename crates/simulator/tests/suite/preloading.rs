@@ -85,6 +85,10 @@ fn most_slices_use_an_early_summary_and_early_values_although_the_seed_changes()
             "{name}: {hit_count} hits, {miss_count} misses"
         );
     }
+    for name in ["node.skipped_summaries", "node.early_record_hits"] {
+        let counts = [name, "node.prepared_slices"].map(|it| coverage.get_count(it));
+        assert!(2 * counts[0] > counts[1], "{name}: {counts:?}");
+    }
     assert_eq!(errors, [""; 0]);
 }
 

@@ -49,7 +49,7 @@ const REQUIRED_COUNTERS: &str = "
     node.repaired_segments node.paged_reads
     split.completed check.seal check.election_under_seal check.retirement fault.during_handover
     rules.scheduled rules.block_of_version_2 stop.outdated_rules
-    client.batch_manifest check.early_values node.early_read_hits node.early_read_misses
+    client.batch_manifest check.early_values node.early_read_hits node.early_read_misses node.early_record_hits
     node.batch_summary_hits node.batch_summary_misses node.compared_blocks node.skipped_summaries
     run.beyond_tolerance run.recovered";
 
