@@ -38,6 +38,11 @@ impl Scenario {
     fn draw_preloading(&mut self, random: &mut Random) {
         self.client.batch_manifest_probability = random.choose_item(&[0.0, 0.5, 1.0]);
         self.client.preload_lead *= random.choose_item(&[1, 3, 10]);
+        // The client libraries name no batch that its shard has refused. Each block would wait for a poll.
+        let refuses_batches = self.options.shard.max_preloaded_bytes < 1 << 20;
+        if refuses_batches && self.phases.iter().any(|it| it.latency_limit.is_some()) {
+            self.client.batch_manifest_probability = 0.0;
+        }
     }
 
     /// Delays single jobs in some phases that have faults, and require nothing until those end.
