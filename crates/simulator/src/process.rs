@@ -105,7 +105,6 @@ impl<M: Machine> Process for Endpoint<M> {
                 // Critical jobs run in any order here, and a fault of background jobs affects queries.
                 let class = match class {
                     JobClass::Slice { .. } => JobClass::Critical,
-                    JobClass::Disk { .. } => JobClass::Disk { height: 0 },
                     JobClass::Query => JobClass::Background,
                     class => class,
                 };

@@ -76,6 +76,8 @@ enum NodeInput {
     /// Valid only if it matches the node's `timer_at`.
     Timer(Timestamp),
     Job(JobClass, ErasedJob),
+    /// A slow disk has completed the reads of its last job.
+    DiskIdle,
     /// With whether reads of the node failed when its job ran.
     Completion(Payload, bool),
 }
@@ -517,6 +519,7 @@ impl<'a> World<'a> {
             }
             NodeInput::Timer(_) => return Ok(()),
             NodeInput::Job(class, job) => return self.start_job(index, class, job),
+            NodeInput::DiskIdle => return self.run_disk_jobs(index),
             NodeInput::Completion(completion, has_read_failure) => {
                 self.has_input_read_failure = has_read_failure;
                 node.pending_job_count -= 1;

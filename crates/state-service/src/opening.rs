@@ -17,6 +17,9 @@ use crate::memory_pool::{Consumer, MemoryPool, Reservation};
 /// Bound on the input bytes of the running jobs, if an eighth of the pool is more. Later inputs are dropped: the disk is saturated, and
 /// their buckets would evict those of the blocks before them.
 const MAX_PENDING_BYTES: usize = 32 << 20;
+/// Bound on the pending jobs beside which a batch that is not ordered yet gets one. They run last, so on a
+/// saturated disk they would accumulate.
+const MAX_JOBS_BEFORE_ORDERING: usize = 1024;
 /// An input is held as received, and also sorted or decoded.
 const MEMORY_PER_INPUT_BYTE: u64 = 2;
 /// Time after which a shard that sends outputs but no keys is asked for them again.
@@ -160,7 +163,10 @@ impl Opening {
     /// Returns the job that opens `input` for the block at `height`, unless an equal one or too many
     /// are pending.
     pub(crate) fn start_job(&mut self, height: u64, input: OpenInput) -> Option<OpenJob> {
-        if self.pending_bytes >= self.max_bytes {
+        // Half of the bytes stay free for the ordered blocks.
+        let is_half_full = self.pending_bytes >= self.max_bytes / 2
+            || self.inputs.len() >= MAX_JOBS_BEFORE_ORDERING;
+        if self.pending_bytes >= self.max_bytes || (height == u64::MAX && is_half_full) {
             if let OpenInput::Keys(cursor) = input {
                 self.dropped_key_count += cursor.keys.len() as u64;
             }
@@ -245,5 +251,21 @@ mod tests {
         });
         assert_eq!(heights, [4, 4, 6, u64::MAX]);
         assert_eq!(opening.pending_bytes, 0);
+    }
+
+    #[test]
+    fn unordered_batches_leave_room_for_the_jobs_of_ordered_blocks() {
+        for (key_count, expected_job_count) in [(1, MAX_JOBS_BEFORE_ORDERING), (1 << 13, 2)] {
+            let mut opening = Opening::new(&MemoryPool::new(8 << 20));
+            let mut has_job = |height, index: u32| {
+                let mut key = Hash::ZERO;
+                key.0[..4].copy_from_slice(&index.to_le_bytes());
+                let input = OpenInput::from_keys(KeyList::from_keys(&vec![key; key_count]));
+                opening.start_job(height, input).is_some()
+            };
+            let job_count = (0..5000).take_while(|&it| has_job(u64::MAX, it)).count();
+            assert_eq!(job_count, expected_job_count);
+            assert!(has_job(1, 0));
+        }
     }
 }

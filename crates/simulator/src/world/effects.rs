@@ -6,7 +6,7 @@ use kiroa_protocol::{Frame, Hop, JobClass, Machine, Message, RequestId, Stage, a
 use kiroa_state_service::{Replica, ReplicaResponse};
 use kiroa_types::NodeId;
 
-use super::{NodeInput, World};
+use super::{NodeInput, World, processors::is_same_class};
 use crate::{
     Trigger,
     checker::ApiResult,
@@ -327,7 +327,7 @@ impl World<'_> {
         let stalls = node
             .job_stalls
             .iter()
-            .filter(|(selected, _)| selected.is_none_or(|selected| selected == class));
+            .filter(|(selected, _)| selected.is_none_or(|it| is_same_class(it, class)));
         let time =
             stalls.map(|&(_, end)| end).fold(self.now, Duration::max) + self.draw_job_delay();
         self.schedule_local_input(time, index, NodeInput::Job(class, job));
@@ -346,7 +346,7 @@ impl World<'_> {
                 Trigger::DiskJob {
                     class: selected,
                     operation_count,
-                } if selected == class => Some((position, operation_count)),
+                } if is_same_class(selected, class) => Some((position, operation_count)),
                 _ => None,
             });
         let interruption = disk

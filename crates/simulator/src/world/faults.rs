@@ -328,7 +328,7 @@ impl World<'_> {
             matches!(
                 event,
                 Event::Input {
-                    input: NodeInput::Job(..),
+                    input: NodeInput::Job(..) | NodeInput::DiskIdle,
                     ..
                 }
             )

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{JobClass, Timestamp};
 
-use super::{Event, NodeInput, World, slow_disk::SlowDisk};
+use super::{
+    Event, World,
+    slow_disk::{DiskQueue, SlowDisk},
+};
 use crate::{process::ErasedJob, random::millis, report::CheckResult};
 
 /// A starved node runs for this long between two waits for a core.
@@ -22,11 +25,22 @@ pub(super) struct Processor {
     /// The further time that the jobs of a class take, and its end.
     job_delays: Vec<(JobClass, Duration, Timestamp)>,
     pub(super) slow_disk: Option<SlowDisk>,
+    pub(super) disk_queue: DiskQueue,
+}
+
+/// Returns whether a fault of the class `selected` affects a job of `class`, whatever its height.
+pub(super) fn is_same_class(selected: JobClass, class: JobClass) -> bool {
+    selected == class
+        || matches!(
+            (selected, class),
+            (JobClass::Disk { .. }, JobClass::Disk { .. })
+        )
 }
 
 impl Processor {
     pub(super) fn discard_jobs(&mut self) {
         self.waiting_jobs.clear();
+        self.disk_queue = DiskQueue::default();
     }
 
     pub(super) fn delay_jobs(&mut self, class: JobClass, delay: Duration, end: Timestamp) {
@@ -47,12 +61,8 @@ impl World<'_> {
         class: JobClass,
         job: ErasedJob,
     ) -> CheckResult {
-        let slow_disk = self.nodes[index].processor.slow_disk.as_ref();
-        if let JobClass::Disk { .. } = class
-            && let Some(time) = slow_disk.and_then(|it| it.find_idle_time(self.now))
-        {
-            self.schedule_local_input(time, index, NodeInput::Job(class, job));
-            return Ok(());
+        if let JobClass::Disk { height } = class {
+            return self.start_disk_job(index, height, job);
         }
         let JobClass::Bulk { height } = class else {
             return self.run_job(index, class, job);
@@ -99,7 +109,7 @@ impl World<'_> {
         let processor = &mut self.nodes[index].processor;
         let slowdown = processor.starvation.map_or(1, |(slowdown, _)| slowdown);
         let delays = (processor.job_delays.iter())
-            .filter(|&&(selected, _, end)| selected == class && self.now < end)
+            .filter(|&&(selected, _, end)| is_same_class(selected, class) && self.now < end)
             .map(|&(_, delay, _)| delay);
         let duration = delays.sum::<Duration>()
             + (hardware.verification_time * work.verified_count

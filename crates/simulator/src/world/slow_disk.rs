@@ -1,10 +1,20 @@
-//! A disk that completes a limited number of reads a second, in the order of its jobs.
+//! A disk that completes a limited number of reads a second. As in a node's pool, the waiting job of
+//! the lowest height is next.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use kiroa_protocol::Timestamp;
+use kiroa_protocol::{JobClass, Timestamp};
 
-use super::World;
+use super::{NodeInput, World};
+use crate::{process::ErasedJob, report::CheckResult};
+
+/// The jobs that wait for a slow disk, by height and arrival. While there are any, one
+/// [`NodeInput::DiskIdle`] is scheduled.
+#[derive(Default)]
+pub(super) struct DiskQueue {
+    jobs: BTreeMap<(u64, u64), ErasedJob>,
+    arrival_count: u64,
+}
 
 pub(super) struct SlowDisk {
     read_time: Duration,
@@ -17,12 +27,45 @@ pub(super) struct SlowDisk {
 
 impl SlowDisk {
     /// Returns when the disk is next idle, if it is busy at `now`.
-    pub(super) fn find_idle_time(&self, now: Timestamp) -> Option<Timestamp> {
+    fn find_idle_time(&self, now: Timestamp) -> Option<Timestamp> {
         Some(self.idle_at).filter(|&time| now < time)
     }
 }
 
 impl World<'_> {
+    pub(super) fn start_disk_job(
+        &mut self,
+        index: usize,
+        height: u64,
+        job: ErasedJob,
+    ) -> CheckResult {
+        let queue = &mut self.nodes[index].processor.disk_queue;
+        queue.arrival_count += 1;
+        queue.jobs.insert((height, queue.arrival_count), job);
+        match queue.jobs.len() {
+            1 => self.run_disk_jobs(index),
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs the waiting jobs until the disk is busy.
+    pub(super) fn run_disk_jobs(&mut self, index: usize) -> CheckResult {
+        loop {
+            let processor = &mut self.nodes[index].processor;
+            let Some(entry) = processor.disk_queue.jobs.first_entry() else {
+                return Ok(());
+            };
+            if let Some(time) =
+                (processor.slow_disk.as_ref()).and_then(|it| it.find_idle_time(self.now))
+            {
+                self.schedule_local_input(time, index, NodeInput::DiskIdle);
+                return Ok(());
+            }
+            let ((height, _), job) = entry.remove_entry();
+            self.run_job(index, JobClass::Disk { height }, job)?;
+        }
+    }
+
     pub(super) fn limit_read_rate(&mut self, index: usize, reads_per_second: u32, end: Timestamp) {
         self.nodes[index].processor.slow_disk = self.get_disk(index).map(|disk| SlowDisk {
             read_time: Duration::from_secs(1) / reads_per_second,

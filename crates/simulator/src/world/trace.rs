@@ -263,6 +263,7 @@ impl World<'_> {
             NodeInput::Preload(..)
             | NodeInput::Recovery(..)
             | NodeInput::Timer(_)
+            | NodeInput::DiskIdle
             | NodeInput::Completion(..) => return,
         };
         self.trace_node(index, format_args!("{line}"));
