@@ -37,4 +37,4 @@ is left out of seeds with queries: at first it was not, and in 6 of 1,500 seeds 
 **Cost.** While the links are congested, a shard that is slow for another cause keeps its slices until a poll finds it, and its backup needs credit. An unreachable one is replaced as before.
 
 **Limits.** The leader cannot see a client's uploads. On thin links of the shards, the first window therefore gets backups and a retry before any poll shows the congestion.
-The 4 MiB that a link has already sent cannot be dropped.
+What a link has already sent cannot be dropped, so [a slow link sends less](lowest-block-waits-behind-sent-bytes.md).

@@ -15,10 +15,14 @@ const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Backlog {
     /// The size of the unacknowledged messages.
     pub(crate) byte_count: usize,
-    /// When the oldest of them was queued.
+    /// When the oldest of those with the first priority was queued.
     pub(crate) queued_at: Option<Timestamp>,
+    /// The height of that message's block, if a block needs it.
+    pub(crate) height: Option<u64>,
     /// When the peer last acknowledged bulk data, while `queued_at` is set.
     pub(crate) delivered_at: Timestamp,
+    /// The time that the next frame needs at the link's measured rate.
+    pub(crate) transfer_time: Duration,
     /// When the last bytes from the peer arrived, if their message is incomplete.
     pub(crate) received_at: Option<Timestamp>,
 }
@@ -26,7 +30,7 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// Returns the age of the oldest unacknowledged message, if the peer acknowledges bulk data.
     fn measure_outbound(&self, now: Timestamp) -> Option<Duration> {
-        let is_advancing = now < self.delivered_at + MAX_TRANSFER_PAUSE;
+        let is_advancing = now < self.delivered_at + self.transfer_time + MAX_TRANSFER_PAUSE;
         (self.queued_at)
             .filter(|&queued_at| self.delivered_at > queued_at && is_advancing)
             .map(|queued_at| now.saturating_sub(queued_at))
@@ -61,6 +65,14 @@ impl Backlogs {
         backlog.measure_outbound(now)
     }
 
+    /// Returns whether the link to `peer` advances, and has yet to deliver a message of a block up to
+    /// `height`.
+    pub fn is_sending_block(&self, now: Timestamp, peer: NodeId, height: u64) -> bool {
+        self.0.get(&peer).is_some_and(|backlog| {
+            backlog.height.is_some_and(|it| it <= height) && backlog.measure_outbound(now).is_some()
+        })
+    }
+
     /// Returns whether a bulk message that was sent to `peer` at `sent_at`, or its reply, may be in
     /// transit. Unlike [`Self::measure_transfer`], it allows time for the first acknowledgement.
     pub fn is_in_transit(&self, now: Timestamp, peer: NodeId, sent_at: Timestamp) -> bool {
@@ -93,7 +105,7 @@ mod tests {
             byte_count: 1,
             queued_at: Some(Duration::from_secs(1)),
             delivered_at: Duration::from_secs(5),
-            received_at: None,
+            ..Backlog::default()
         };
         backlogs.set_backlog(peer, backlog);
         let ages = [5, 6].map(|now| backlogs.measure_transfer(Duration::from_secs(now), peer));

@@ -48,6 +48,10 @@ impl Envelope {
         self.tag.attempt
     }
 
+    pub(crate) fn get_height(&self) -> u64 {
+        self.tag.session.height
+    }
+
     /// See [`Message::is_urgent`](crate::Message::is_urgent).
     pub(crate) fn is_urgent(&self) -> bool {
         !matches!(self.body, Body::Verified { .. })

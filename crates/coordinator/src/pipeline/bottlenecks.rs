@@ -33,11 +33,13 @@ impl Bottlenecks {
         now: Timestamp,
         mut ages: Vec<Option<Duration>>,
         min_age: Duration,
+        usable_shard_count: usize,
     ) -> Option<Duration> {
         self.has_transfers = ages.iter().any(Option::is_some);
         ages.sort_unstable();
-        // One shard alone shows no shared queue.
-        let majority_age = ages[ages.len().checked_sub(2)?.div_ceil(2)];
+        // One shard alone shows no shared queue, unless a retry would use it again.
+        let min_count = usable_shard_count.clamp(1, 2);
+        let majority_age = (ages.len() >= min_count).then(|| ages[(ages.len() - 1) / 2])?;
         let delay = majority_age.filter(|&age| age >= min_age)?;
         self.congested_until = now + TIMING.max_backoff;
         Some(delay)
@@ -58,8 +60,14 @@ impl Bottlenecks {
         now < self.reading_until || self.is_transferring(now)
     }
 
-    /// Returns whether `host` waits in a shared queue that advances.
-    pub(super) fn explains_delay(&self, now: Timestamp, host: &HostEvidence) -> bool {
+    /// Returns whether `host` waits in a shared queue that advances. `is_receiving` tells whether this
+    /// node's link to it has yet to deliver a message of the block.
+    pub(super) fn explains_delay(
+        &self,
+        now: Timestamp,
+        host: &HostEvidence,
+        is_receiving: bool,
+    ) -> bool {
         match host.progress {
             Some(SliceProgress::AwaitingValues) => self.is_advancing(now),
             Some(
@@ -67,10 +75,11 @@ impl Bottlenecks {
                 | SliceProgress::AwaitingSlices(_)
                 | SliceProgress::Finished,
             ) => self.is_transferring(now),
-            None
-            | Some(
-                SliceProgress::Unknown | SliceProgress::AwaitingRun | SliceProgress::Computing,
-            ) => false,
+            // Otherwise the host may have restarted, and no queue holds what it lacks.
+            Some(SliceProgress::Unknown | SliceProgress::AwaitingRun) => {
+                is_receiving && self.is_transferring(now)
+            }
+            None | Some(SliceProgress::Computing) => false,
         }
     }
 }
@@ -89,7 +98,7 @@ mod tests {
                 progress: Some(progress),
                 job_count: 0,
             };
-            bottlenecks.explains_delay(now, &host)
+            bottlenecks.explains_delay(now, &host, true)
         })
     }
 
@@ -98,7 +107,7 @@ mod tests {
         let mut bottlenecks = Bottlenecks::default();
         let explained = [2, 3, 1, 0].map(|transfer_count| {
             let ages = (0..4).map(|shard| (shard < transfer_count).then_some(MIN_AGE));
-            bottlenecks.record_transfers(Timestamp::ZERO, ages.collect(), MIN_AGE);
+            bottlenecks.record_transfers(Timestamp::ZERO, ages.collect(), MIN_AGE, 4);
             list_explained(&bottlenecks, Timestamp::ZERO)
         });
         assert_eq!(
@@ -108,10 +117,12 @@ mod tests {
     }
 
     #[test]
-    fn sole_host_of_a_block_shows_no_congestion() {
+    fn sole_host_of_a_block_shows_congestion_only_if_no_other_shard_is_usable() {
         let mut bottlenecks = Bottlenecks::default();
-        bottlenecks.record_transfers(Timestamp::ZERO, vec![Some(MIN_AGE)], MIN_AGE);
+        bottlenecks.record_transfers(Timestamp::ZERO, vec![Some(MIN_AGE)], MIN_AGE, 2);
         assert!(!bottlenecks.is_congested(Timestamp::ZERO));
+        bottlenecks.record_transfers(Timestamp::ZERO, vec![Some(MIN_AGE)], MIN_AGE, 1);
+        assert!(bottlenecks.is_congested(Timestamp::ZERO));
     }
 
     #[test]

@@ -347,13 +347,17 @@ impl Recovery {
         let min_revision = watch.replace_last_revision(revision).unwrap_or(revision);
         let transfer_ages = measure_transfers(attempt, min_revision, context);
         let min_age = self.monitor.get_min_duration();
-        let queue_delay = (self.bottlenecks).record_transfers(now, transfer_ages, min_age);
+        let shard_count = repair.selection.shards.len();
+        let queue_delay =
+            (self.bottlenecks).record_transfers(now, transfer_ages, min_age, shard_count);
         findings.has_long_queue |= queue_delay >= Some(TIMING.response_timeout);
         let mut stragglers = collect_evidence(attempt, revision, context);
         let mut slices = find_stragglers(&stragglers);
         let is_queued = |slice: &u16| {
-            self.bottlenecks
-                .explains_delay(now, &stragglers[slice].newest)
+            let (host, backlogs) = (&stragglers[slice].newest, context.outbox.backlogs());
+            let is_receiving =
+                backlogs.is_sending_block(now, NodeId::Shard(host.shard), session.id().height);
+            self.bottlenecks.explains_delay(now, host, is_receiving)
         };
         if slices.iter().all(is_queued) && self.bottlenecks.is_advancing(now) {
             watch.record_progress(now);

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use kiroa_protocol::{
     Message, Outbox, RequestId, Timestamp,
-    api::{ApiError, BlockResult, Request, Response, RunSource},
+    api::{ApiError, BlockResult, Request, Response, RunSource, SubmittedBlock},
 };
 use kiroa_types::{
-    Hash, Header, Key, NodeId, StateVersion,
+    Hash, Header, Key, NodeId, Run, StateVersion,
     limits::{MAX_CHECK_KEYS, MAX_QUERY_KEYS},
 };
 
@@ -342,10 +342,14 @@ impl Requests {
             }
             Request::ForwardRun { shard, run } => {
                 let committed_height = context.commits.history().committed_height();
-                // A resubmission of a whole block would be cut, sent and verified a second time.
-                let is_held = (context.pipeline.sessions().find_final(run.height))
-                    .is_some_and(|it| matches!(it.block().source, RunSource::Coordinator(_)));
-                if context.health.is_known(shard) && run.height > committed_height && !is_held {
+                let session = context.pipeline.sessions().find_final(run.height);
+                let is_link_busy = (context.outbox.backlogs())
+                    .measure_transfer(context.now, NodeId::Shard(shard))
+                    .is_some_and(|age| age >= TIMING.heartbeat_interval);
+                let is_redundant =
+                    session.is_some_and(|it| is_redundant_run(it.block(), &run.run, is_link_busy));
+                if context.health.is_known(shard) && run.height > committed_height && !is_redundant
+                {
                     self.forwarded_run_count += 1;
                     (context.outbox).send_message(NodeId::Shard(shard), Message::Run(run));
                 }
@@ -678,6 +682,13 @@ fn find_proposal_result(version: StateVersion, context: &mut RequestContext<'_>)
             Requirement::Hashed,
         )
         .map(|result| Ok(Response::Result(result)))
+}
+
+/// Returns whether a forwarded `run` would only repeat the accepted `block` of its height. A resubmission
+/// may be cut differently each time, and its runs would delay the block's own on a busy link.
+fn is_redundant_run(block: &SubmittedBlock, run: &Run, is_link_busy: bool) -> bool {
+    let may_be_listed = (block.runs.iter()).any(|it| it.byte_count as usize == run.count_bytes());
+    matches!(block.source, RunSource::Coordinator(_)) || (is_link_busy && !may_be_listed)
 }
 
 #[cfg(test)]

@@ -12,9 +12,11 @@ use bytes::Bytes;
 
 use super::{
     LinkCounters, Route,
+    congestion::{CongestionWindow, MAX_QUEUE_DELAY},
+    priority::Priority,
     queue::{MAX_PENDING_BYTES, MessageQueue, Payload},
 };
-use crate::{Connection, Frame, LiveAttempts, Message, Timestamp};
+use crate::{Connection, Frame, LiveAttempts, Message, Timestamp, backlog::Backlog};
 
 /// Bound on the unacknowledged bytes. It also bounds what a relay queues for one origin.
 pub(super) const WINDOW_BYTES: usize = 4 << 20;
@@ -22,6 +24,10 @@ pub(super) const WINDOW_BYTES: usize = 4 << 20;
 pub(super) const WINDOW_FRAMES: usize = 1024;
 /// Bound on the remembered frames beyond each payload and its predecessor.
 const MAX_EMPTY_TRANSMISSIONS: usize = 64;
+/// An optional message that has waited this long would arrive too late to be of use.
+const MAX_OPTIONAL_AGE: Duration = MAX_QUEUE_DELAY.saturating_mul(2);
+/// A probe has about 20 bytes, so this keeps those of one route to 2% of a link.
+const LINK_BYTES_PER_PROBE: usize = 1 << 10;
 /// The slowest transfer rate at which a frame is on time: 25 MB/s.
 const NANOSECONDS_PER_BYTE: u64 = 40;
 
@@ -51,6 +57,8 @@ pub(super) struct Transmission {
     pub(super) sent_at: Timestamp,
     /// The time that the frame and those ahead of it may take to transfer.
     pub(super) transfer_time: Duration,
+    /// The bytes that the channel had delivered at `sent_at`.
+    delivered_bytes: u64,
     pub(super) may_delay_acknowledgement: bool,
     pub(super) is_return_probe: bool,
 }
@@ -78,6 +86,7 @@ pub(super) struct Channel {
     unacknowledged: BTreeMap<u64, (Transmission, Content)>,
     payload_count: usize,
     payload_bytes: usize,
+    congestion_window: CongestionWindow,
     frames: VecDeque<(Route, Frame)>,
 }
 
@@ -92,6 +101,7 @@ impl Channel {
             unacknowledged: BTreeMap::new(),
             payload_count: 0,
             payload_bytes: 0,
+            congestion_window: CongestionWindow::default(),
             frames: VecDeque::new(),
         }
     }
@@ -133,11 +143,30 @@ impl Channel {
         })
     }
 
-    /// Returns when the message of the oldest payload was queued.
+    /// Describes the messages in flight and the next one, if the last delivery was at `delivered_at`.
     /// A payload that was overtaken twice is being lost and is not waiting, so it is skipped.
-    pub(super) fn find_oldest_queue_time(&self) -> Option<Timestamp> {
-        let mut payloads = self.iter_payloads().map(|(_, payload)| payload);
-        Some(payloads.find(|payload| payload.loss_count < 2)?.queued_at)
+    pub(super) fn describe_backlog(&self, delivered_at: Timestamp) -> Option<Backlog> {
+        let payloads = (self.iter_payloads().map(|(_, it)| it)).filter(|it| it.loss_count < 2);
+        let mut payloads = payloads.peekable();
+        let oldest_bytes = payloads.peek()?.byte_count;
+        let messages = payloads.map(|it| (it.priority, it.queued_at));
+        let (priority, queued_at) = messages.chain(self.queue.describe_first_message()).min()?;
+        Some(Backlog {
+            byte_count: self.count_pending_bytes(),
+            queued_at: Some(queued_at),
+            height: match priority {
+                Priority::Height(height) => Some(height),
+                Priority::Immediate | Priority::Optional => None,
+            },
+            delivered_at,
+            transfer_time: self.congestion_window.estimate_transfer_time(oldest_bytes),
+            received_at: None,
+        })
+    }
+
+    /// Returns the least interval between probes, which keeps them to a small share of a slow link.
+    pub(super) fn compute_min_probe_interval(&self) -> Duration {
+        (self.congestion_window).estimate_transfer_time(LINK_BYTES_PER_PROBE)
     }
 
     /// Returns whether a frame before `sequence` is unacknowledged on the current route.
@@ -145,20 +174,77 @@ impl Channel {
         (self.unacknowledged.range(..sequence)).any(|(_, (it, _))| it.route == self.route)
     }
 
-    /// Queues `message`, and returns the number of older messages that it displaced.
-    pub(super) fn queue_message(&mut self, now: Timestamp, message: Message, bytes: usize) -> u64 {
+    fn is_congested(&self) -> bool {
+        self.connection == Connection::Bulk && self.congestion_window.is_full(self.payload_bytes)
+    }
+
+    /// Queues `message`, unless an equal bulk message has not yet passed the link.
+    pub(super) fn queue_message(
+        &mut self,
+        now: Timestamp,
+        message: Message,
+        byte_count: usize,
+        counters: &mut LinkCounters,
+    ) {
+        let priority = match self.connection {
+            Connection::Control => Priority::Immediate,
+            Connection::Bulk => Priority::classify_message(&message),
+        };
+        let is_equal = |(_, payload): (_, &Payload)| {
+            payload.byte_count == byte_count && payload.message.as_ref() == Some(&message)
+        };
+        if priority != Priority::Immediate
+            && (self.queue.has_message(&message, byte_count)
+                || (self.is_congested() && self.iter_payloads().any(is_equal)))
+        {
+            counters.duplicate_messages += 1;
+            return;
+        }
         let max_bytes = MAX_PENDING_BYTES - self.payload_bytes;
-        self.queue.push_message(now, message, bytes, max_bytes)
+        counters.drops += (self.queue).push_message(now, message, priority, byte_count, max_bytes);
+    }
+
+    /// Returns a lost `payload` if it is due for a resend. On a congested link, a whole message waits in
+    /// the queue again instead, unless it is obsolete.
+    pub(super) fn filter_lost_payload(
+        &mut self,
+        mut payload: Payload,
+        counters: &mut LinkCounters,
+    ) -> Option<Payload> {
+        let Some(message) = payload.message.take_if(|_| self.is_congested()) else {
+            return Some(payload);
+        };
+        match payload.is_obsolete {
+            true => counters.obsolete_messages += 1,
+            false => self.queue_message(payload.queued_at, message, payload.byte_count, counters),
+        }
+        None
     }
 
     pub(super) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
+        let is_congested = self.is_congested();
+        for (_, content) in self.unacknowledged.values_mut().filter(|_| is_congested) {
+            if let Content::Payload(payload) = content {
+                payload.is_obsolete =
+                    (payload.message.as_ref()).is_some_and(|it| it.is_obsolete(live_attempts));
+            }
+        }
         self.queue.drop_obsolete_messages(live_attempts)
     }
 
-    /// Sends queued messages while the window has room.
-    pub(super) fn fill_window(&mut self, now: Timestamp, may_delay_acknowledgement: bool) {
+    /// Sends queued messages while the windows have room.
+    pub(super) fn fill_window(
+        &mut self,
+        now: Timestamp,
+        may_delay_acknowledgement: bool,
+        counters: &mut LinkCounters,
+    ) {
+        if let Some(cutoff) = now.checked_sub(MAX_OPTIONAL_AGE) {
+            counters.expired_messages += self.queue.expire_optional_messages(cutoff);
+        }
         while self.payload_bytes < WINDOW_BYTES
             && self.payload_count < WINDOW_FRAMES
+            && !self.is_congested()
             && let Some(payload) = self.queue.pop_payload()
         {
             let has_room = self.payload_bytes < WINDOW_BYTES / 4;
@@ -183,6 +269,7 @@ impl Channel {
                 0 => frame.estimate_bytes(),
                 padding_bytes => padding_bytes,
             }),
+            delivered_bytes: self.congestion_window.delivered_bytes(),
             may_delay_acknowledgement: frame.may_delay_acknowledgement,
             is_return_probe: matches!(content, Content::Probe { is_return: true }),
         };
@@ -324,14 +411,27 @@ impl Channel {
         }
     }
 
+    /// As [`Self::remove_payload`], for a frame that was acknowledged at `now`.
+    fn deliver_payload(&mut self, now: Timestamp, sequence: u64) -> Option<Payload> {
+        let frame = self.unacknowledged.get(&sequence)?.0;
+        let payload = self.remove_payload(sequence)?;
+        let start = (frame.sent_at, frame.delivered_bytes);
+        (self.congestion_window).record_delivery(now, payload.byte_count, start);
+        Some(payload)
+    }
+
     /// Returns `None` if no sequence belongs to an unacknowledged frame of this channel.
-    pub(super) fn handle_acknowledgements(&mut self, sequences: &[u64]) -> Option<Progress> {
+    pub(super) fn handle_acknowledgements(
+        &mut self,
+        now: Timestamp,
+        sequences: &[u64],
+    ) -> Option<Progress> {
         let find_frame = |channel: &Self, sequence| Some(channel.unacknowledged.get(sequence)?.0);
         let newest = (sequences.iter().filter_map(|it| find_frame(self, it)))
             .max_by_key(|transmission| transmission.sequence)?;
         let oldest = self.iter_payloads().next().map(|(it, _)| *it);
         let delivered = (sequences.iter())
-            .filter_map(|&sequence| Some((sequence, self.remove_payload(sequence)?)))
+            .filter_map(|&sequence| Some((sequence, self.deliver_payload(now, sequence)?)))
             .collect();
         let overtaken: Vec<_> = (self.unacknowledged.range(..newest.sequence))
             .filter(|(_, (transmission, _))| transmission.route == newest.route)
@@ -343,6 +443,9 @@ impl Channel {
                 true => lost.extend(self.remove_payload(sequence)),
                 false => drop(self.unacknowledged.remove(&sequence)),
             }
+        }
+        if !lost.is_empty() {
+            (self.congestion_window).record_loss(now.saturating_sub(newest.sent_at));
         }
         Some(Progress {
             newest,

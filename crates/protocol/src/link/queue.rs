@@ -5,6 +5,7 @@ use std::{collections::VecDeque, ops::Range};
 use kiroa_types::AttemptId;
 use postcard::ser_flavors::{Flavor, Size};
 
+use super::priority::Priority;
 use crate::{Fragment, LiveAttempts, Message, Timestamp};
 
 /// Bound on the encoding of a message: a slice that is a whole block, or its reads or output.
@@ -27,12 +28,16 @@ pub(super) struct Payload {
     pub(super) queued_at: Timestamp,
     /// The number of its frames that a later frame overtook.
     pub(super) loss_count: u8,
+    pub(super) priority: Priority,
+    /// Whether its attempt has ended since it was sent.
+    pub(super) is_obsolete: bool,
 }
 
 #[derive(Debug)]
 struct Entry {
     message: Message,
     message_id: u64,
+    priority: Priority,
     queued_at: Timestamp,
     /// The part of the encoding that has not been taken.
     remainder: Range<usize>,
@@ -40,6 +45,7 @@ struct Entry {
 
 #[derive(Debug)]
 pub(super) struct MessageQueue {
+    /// A partly sent message, and then the others by priority and time.
     entries: VecDeque<Entry>,
     byte_count: usize,
     next_message_id: u64,
@@ -78,6 +84,10 @@ impl Flavor for RangeWriter {
 }
 
 impl Entry {
+    fn is_started(&self) -> bool {
+        self.remainder.start > 0
+    }
+
     fn get_attempt(&self) -> Option<AttemptId> {
         match &self.message {
             Message::Session(envelope) => Some(envelope.get_attempt()),
@@ -125,19 +135,43 @@ impl MessageQueue {
         sizes.max().unwrap_or(0)
     }
 
-    /// Appends `message`, whose encoding has `byte_count` bytes. Drops the oldest other messages
-    /// until at most `max_bytes` wait, and returns their number. A partly sent message stays: if
+    /// Returns the priority and the queue time of the message that leaves next.
+    pub(super) fn describe_first_message(&self) -> Option<(Priority, Timestamp)> {
+        self.entries.front().map(|it| (it.priority, it.queued_at))
+    }
+
+    /// Returns whether a copy of `message`, whose encoding has `byte_count` bytes, waits unsent.
+    pub(super) fn has_message(&self, message: &Message, byte_count: usize) -> bool {
+        (self.entries.iter()).any(|it| it.remainder == (0..byte_count) && it.message == *message)
+    }
+
+    /// Returns the index of the oldest unsent optional message, or else the number of messages.
+    fn find_optional_index(&self) -> usize {
+        (self.entries).partition_point(|it| it.is_started() || it.priority < Priority::Optional)
+    }
+
+    /// Inserts `message`, whose encoding has `byte_count` bytes. Drops optional messages, and then the
+    /// first others, until at most `max_bytes` wait, and returns their number. A partly sent message stays: if
     /// each were displaced before its last fragment, the link would deliver none. So do the messages
     /// of the oldest one's attempt, which may alone exceed `max_bytes` and needs them all.
     pub(super) fn push_message(
         &mut self,
         now: Timestamp,
         message: Message,
+        priority: Priority,
         byte_count: usize,
         max_bytes: usize,
     ) -> u64 {
-        let is_started = (self.entries.front()).is_some_and(|entry| entry.remainder.start > 0);
-        let mut drop_count = self.drop_messages(is_started.into(), |queue, _| {
+        let is_full = |queue: &Self| {
+            queue.byte_count + byte_count > max_bytes || queue.entries.len() >= MAX_QUEUED_MESSAGES
+        };
+        let mut drop_count =
+            self.drop_messages(self.find_optional_index(), |queue, _| is_full(queue));
+        if priority == Priority::Optional && is_full(self) {
+            return drop_count + 1;
+        }
+        let is_started = self.entries.front().is_some_and(Entry::is_started);
+        drop_count += self.drop_messages(is_started.into(), |queue, _| {
             queue.byte_count + byte_count > MAX_ATTEMPT_BYTES
                 || queue.entries.len() >= MAX_QUEUED_MESSAGES
         });
@@ -152,26 +186,41 @@ impl MessageQueue {
         }
         self.next_message_id += 1;
         self.byte_count += byte_count;
-        self.entries.push_back(Entry {
+        let index = (self.entries).partition_point(|it| {
+            it.is_started() || (it.priority, it.queued_at) <= (priority, now)
+        });
+        let entry = Entry {
             message,
             message_id: self.next_message_id,
+            priority,
             queued_at: now,
             remainder: 0..byte_count,
-        });
+        };
+        self.entries.insert(index, entry);
         drop_count
     }
 
     /// Drops the messages that were queued up to `cutoff`, and returns their number.
     pub(super) fn expire_messages(&mut self, cutoff: Timestamp) -> u64 {
-        self.drop_messages(0, |_, oldest| oldest.queued_at <= cutoff)
+        self.retain_messages(|entry| entry.queued_at > cutoff)
+    }
+
+    /// As [`Self::expire_messages`], for the unsent optional ones.
+    pub(super) fn expire_optional_messages(&mut self, cutoff: Timestamp) -> u64 {
+        self.drop_messages(self.find_optional_index(), |_, it| it.queued_at <= cutoff)
     }
 
     /// Drops the messages that `live_attempts` make obsolete, and returns their number. A partly sent
     /// one stays, since its receiver would hold the first part until a timeout.
     pub(super) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
+        self.retain_messages(|it| it.is_started() || !it.message.is_obsolete(live_attempts))
+    }
+
+    /// Drops the messages that `is_kept` rejects, and returns their number.
+    fn retain_messages(&mut self, is_kept: impl Fn(&Entry) -> bool) -> u64 {
         let entry_count = self.entries.len();
         self.entries.retain(|entry| {
-            let is_kept = entry.remainder.start > 0 || !entry.message.is_obsolete(live_attempts);
+            let is_kept = is_kept(entry);
             self.byte_count -= entry.remainder.len() * usize::from(!is_kept);
             is_kept
         });
@@ -193,10 +242,11 @@ impl MessageQueue {
         drop_count
     }
 
-    /// Returns the oldest message, or its next fragment.
+    /// Returns the first message, or its next fragment.
     pub(super) fn pop_payload(&mut self) -> Option<Payload> {
         let entry = self.entries.front_mut()?;
         let (queued_at, message_bytes) = (entry.queued_at, entry.remainder.end);
+        let priority = entry.priority;
         let fragment = (message_bytes > FRAGMENT_BYTES).then(|| entry.take_fragment());
         let byte_count = (fragment.as_ref()).map_or(message_bytes, |part| part.bytes.len());
         let finished =
@@ -208,6 +258,8 @@ impl MessageQueue {
             byte_count,
             queued_at,
             loss_count: 0,
+            priority,
+            is_obsolete: false,
         })
     }
 }
@@ -224,7 +276,13 @@ mod tests {
         let message = Message::CatchUp(vec![0; FRAGMENT_BYTES].into());
         let (mut queue, byte_count) = (MessageQueue::new(0), count_message_bytes(&message));
         let push_message = |queue: &mut MessageQueue| {
-            queue.push_message(Timestamp::ZERO, message.clone(), byte_count, 2 * byte_count)
+            queue.push_message(
+                Timestamp::ZERO,
+                message.clone(),
+                Priority::Immediate,
+                byte_count,
+                2 * byte_count,
+            )
         };
         push_message(&mut queue);
         let first = queue.pop_payload().unwrap().fragment.unwrap();
@@ -255,7 +313,13 @@ mod tests {
                 transaction_nanoseconds: 0,
             };
             let envelope = Envelope::new(Tag { session, attempt }, body);
-            queue.push_message(Timestamp::ZERO, envelope.into(), 100, 200)
+            queue.push_message(
+                Timestamp::ZERO,
+                envelope.into(),
+                Priority::Height(1),
+                100,
+                200,
+            )
         };
         assert_eq!(
             [1, 2, 1, 1, 2, 3, 1].map(&mut push_message),

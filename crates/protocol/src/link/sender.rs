@@ -97,6 +97,7 @@ pub(super) struct Sender {
     /// When an unresponsive peer is next probed through a coordinator, even if messages wait.
     next_last_resort_at: Timestamp,
     next_hedge_at: Timestamp,
+    bulk_probed_at: Timestamp,
     hedge_budget: HedgeBudget,
     activity: Activity,
 }
@@ -127,6 +128,7 @@ impl Sender {
             next_idle_comparison_at: Timestamp::ZERO,
             next_last_resort_at: Timestamp::ZERO,
             next_hedge_at: Timestamp::ZERO,
+            bulk_probed_at: Timestamp::ZERO,
             hedge_budget: HedgeBudget::default(),
             activity: Activity::default(),
         }
@@ -162,12 +164,7 @@ impl Sender {
 
     pub(super) fn describe_backlog(&self) -> Backlog {
         let channel = &self.get_flow(Bulk).channel;
-        (channel.find_oldest_queue_time()).map_or(Backlog::default(), |queued_at| Backlog {
-            byte_count: channel.count_pending_bytes(),
-            queued_at: Some(queued_at),
-            delivered_at: self.bulk_delivered_at,
-            received_at: None,
-        })
+        (channel.describe_backlog(self.bulk_delivered_at)).unwrap_or_default()
     }
 
     pub(super) fn drop_obsolete_messages(&mut self, live_attempts: &LiveAttempts) -> u64 {
@@ -191,18 +188,17 @@ impl Sender {
         let is_small = message.estimate_bytes() <= context.options.max_control_bytes
             && byte_count <= FRAGMENT_BYTES;
         let flow = self.get_flow_mut(if is_small { Control } else { Bulk });
-        context.counters.drops += flow.channel.queue_message(now, message, byte_count);
+        (flow.channel).queue_message(now, message, byte_count, &mut context.counters);
         (self.activity).record_message(now, context.options.acknowledgement_delay);
         self.fill_windows(now, context);
         if !is_small && context.is_hedging() && self.unresponsive_since.is_none() {
-            let channel = &mut self.get_flow_mut(Bulk).channel;
-            channel.send_probe(now, channel.route(), &mut context.counters);
+            self.probe_bulk_routes(now, [self.get_route(Bulk)], context);
         }
     }
 
     /// Sends what the windows admit, and starts the timers of channels with payloads. An
     /// unresponsive peer gets only probes.
-    fn fill_windows(&mut self, now: Timestamp, context: &LinkContext) {
+    fn fill_windows(&mut self, now: Timestamp, context: &mut LinkContext) {
         if self.unresponsive_since.is_some() {
             return;
         }
@@ -210,7 +206,8 @@ impl Sender {
         let since = now + context.options.acknowledgement_delay * may_delay.into();
         let silence = self.build_silence(since, context);
         for flow in &mut self.flows {
-            flow.channel.fill_window(now, may_delay);
+            flow.channel
+                .fill_window(now, may_delay, &mut context.counters);
             if flow.channel.has_payloads() {
                 flow.silence.get_or_insert(silence);
             }
@@ -230,7 +227,7 @@ impl Sender {
         }
         for connection in Connection::ALL {
             let channel = &mut self.get_flow_mut(connection).channel;
-            if let Some(progress) = channel.handle_acknowledgements(sequences) {
+            if let Some(progress) = channel.handle_acknowledgements(now, sequences) {
                 self.handle_progress(now, connection, progress, context);
             }
         }
@@ -343,7 +340,10 @@ impl Sender {
         let was_blocked = payload.loss_count > MAX_LOSSES;
         payload.loss_count = payload.loss_count.saturating_add(1);
         if payload.loss_count <= MAX_LOSSES {
-            self.resend_payload(now, connection, route, payload, context);
+            let channel = &mut self.get_flow_mut(connection).channel;
+            if let Some(payload) = channel.filter_lost_payload(payload, &mut context.counters) {
+                self.resend_payload(now, connection, route, payload, context);
+            }
         } else if was_blocked || self.blocked.is_none() {
             let resend_at = now + MAX_PROBE_INTERVAL;
             self.blocked = Some(Blocked::Waiting(connection, payload, resend_at));

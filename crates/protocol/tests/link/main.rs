@@ -1,5 +1,6 @@
 //! The link layer on virtual time, between endpoints that only send and record messages.
 
+mod congestion;
 mod delivery;
 mod hedging;
 mod network;

@@ -174,6 +174,63 @@ fn backlog_on_slow_links_of_the_replicas_is_as_efficient_as_one_block_at_a_time(
     }
 }
 
+/// A client with a window of 40 small blocks and a short timeout, while `nodes` have the fault `kind`.
+fn build_resubmitting_scenario(nodes: NodeSet, kind: FaultKind) -> Scenario {
+    let mut scenario = Scenario::new(0, build_topology(1, 3, 1, 1));
+    scenario.workload = Workload::Generated(TrafficProfile {
+        account_count: 40,
+        idle_account_count: 100,
+        max_transactions: 16,
+        min_fee: 0,
+        chain_probability: 0.3,
+        sweep_probability: 0.2,
+    });
+    scenario.options.link.max_control_bytes = 300;
+    scenario.options.coordinator.probe_bytes = 1024;
+    scenario.options.shard.min_stored_key_count = 8;
+    (scenario.client.window, scenario.client.timeout) = (40, millis(300));
+    scenario.client.query_probability = 0.0;
+    scenario.progress_timeout = millis(15_000);
+    let backlog = Phase {
+        required_block_count: 42,
+        client_interval: Some(millis(2)),
+        faults: vec![Fault::new(Duration::ZERO, Fault::WHOLE_PHASE, nodes, kind)],
+        ..Phase::default()
+    };
+    scenario.phases = vec![Phase::default(), backlog];
+    scenario
+}
+
+fn limit_bulk_rate(bits_per_second: u64) -> FaultKind {
+    let filter = FrameFilter::Connection(Connection::Bulk);
+    FaultKind::affect_links(
+        NodeSet::All,
+        filter,
+        FrameAction::LimitRate(bits_per_second),
+    )
+}
+
+/// Each resubmission is cut differently, and its runs alone exceed the links' rate.
+#[test]
+fn lowest_block_commits_while_resubmitted_runs_saturate_the_links_of_the_shards() {
+    let mut scenario = build_resubmitting_scenario(NodeSet::Shards, limit_bulk_rate(24_000));
+    scenario.client.forwarding_probability = 1.0;
+    scenario.client.upload_probability = 0.5;
+    scenario.client.preload_probability = 0.5;
+    let coverage = measure_runs(&scenario, 40, 12).coverage;
+    assert!(coverage.get_count("node.link_duplicate_messages") > 0);
+}
+
+/// The keys of replaced blocks keep arriving, and alone exceed the links' rate.
+#[test]
+fn lowest_block_commits_while_preloaded_keys_saturate_the_links_of_the_replicas() {
+    let mut scenario = build_resubmitting_scenario(NodeSet::Replicas, limit_bulk_rate(24_000));
+    scenario.client.preload_probability = 0.9;
+    scenario.client.replacement_probability = 0.6;
+    let coverage = measure_runs(&scenario, 40, 8).coverage;
+    assert!(coverage.get_count("node.link_expired_messages") > 0);
+}
+
 /// A known issue; see docs/known-issues.md. The buckets of later blocks are evicted before their use.
 #[test]
 #[should_panic(expected = "node.bucket_reads of a backlog exceed 1.2 times")]

@@ -8,7 +8,7 @@ use crate::{
     Connection::{self, Bulk, Control},
     Timestamp,
     link::{
-        LinkContext,
+        LinkContext, Route,
         channel::{Transmission, estimate_transfer_time},
         timers::{MAX_PROBE_INTERVAL, Silence},
     },
@@ -139,6 +139,22 @@ impl Sender {
         is_due
     }
 
+    /// Sends a bulk probe on each of `routes`, as far as the link's rate permits.
+    pub(super) fn probe_bulk_routes(
+        &mut self,
+        now: Timestamp,
+        routes: impl IntoIterator<Item = Route>,
+        context: &mut LinkContext,
+    ) {
+        let channel = &mut self.flows[Bulk as usize].channel;
+        if now >= self.bulk_probed_at + channel.compute_min_probe_interval() {
+            self.bulk_probed_at = now;
+            for route in routes {
+                channel.send_probe(now, route, &mut context.counters);
+            }
+        }
+    }
+
     pub(super) fn send_due_probes(
         &mut self,
         now: Timestamp,
@@ -172,10 +188,7 @@ impl Sender {
             }
             Control => self.probe_routes(now, routes, context),
             Bulk => {
-                for &route in &routes {
-                    let channel = &mut self.get_flow_mut(Bulk).channel;
-                    channel.send_probe(now, route, &mut context.counters);
-                }
+                self.probe_bulk_routes(now, routes.iter().copied(), context);
                 if is_overdue {
                     self.bulk_route_probed_at.get_or_insert(now);
                 }

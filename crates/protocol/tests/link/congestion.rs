@@ -1,0 +1,81 @@
+//! Bulk messages that exceed the rate of their link.
+
+use std::time::Duration;
+
+use kiroa_protocol::{BlockRun, Connection, Message};
+use kiroa_types::{Hash, KeyList, Run};
+
+use crate::network::{LATENCY, NODES, Network};
+
+/// The link carries 20 of these a second.
+const MESSAGE_BYTES: usize = 62_500;
+
+fn create_run(height: u64) -> Message {
+    let run = Run {
+        batch_bytes: 0,
+        batch_offset: 0,
+        bytes: vec![0; MESSAGE_BYTES].into(),
+    };
+    Message::Run(BlockRun { height, run })
+}
+
+fn create_keys(index: u8) -> Message {
+    let keys = vec![Hash([index; 32]); MESSAGE_BYTES / 32];
+    Message::StoreKeys(KeyList::from_keys(&keys))
+}
+
+fn send_message(network: &mut Network, message: Message) {
+    network.endpoints[0].handle_request(network.now, 0, (NODES[1], message));
+}
+
+fn run_for(network: &mut Network, duration: Duration) {
+    network.run_until(network.now + duration, |_| Some(LATENCY));
+}
+
+/// Returns a link of 10 Mbit/s that has carried the first 4 s of `messages`.
+fn create_loaded_link(messages: impl Iterator<Item = Message>) -> Network {
+    let mut network = Network::new(2);
+    network.select_queue = |packet| (packet.frame.connection == Connection::Bulk).then_some(0);
+    messages.for_each(|message| send_message(&mut network, message));
+    run_for(&mut network, Duration::from_secs(4));
+    network
+}
+
+fn count_arrivals(network: &Network, message: &Message) -> usize {
+    let messages = network.endpoints[1].machine().messages.iter();
+    messages.filter(|(_, it)| it == message).count()
+}
+
+#[test]
+fn lower_block_waits_for_less_than_a_second_of_the_backlog() {
+    let mut network = create_loaded_link((10..210).map(create_run));
+    send_message(&mut network, create_run(1));
+    run_for(&mut network, Duration::from_secs(1));
+    assert_eq!(count_arrivals(&network, &create_run(1)), 1);
+    // The small window keeps the link busy.
+    run_for(&mut network, Duration::from_millis(5200));
+    assert_eq!(network.endpoints[1].machine().messages.len(), 201);
+}
+
+#[test]
+fn repetition_of_a_message_that_has_not_arrived_is_dropped() {
+    let mut network = create_loaded_link((10..210).map(create_run));
+    // The first is in flight, and the second waits in the queue.
+    let messages = [92, 200].map(create_run);
+    for message in &messages {
+        assert_eq!(count_arrivals(&network, message), 0);
+        send_message(&mut network, message.clone());
+    }
+    run_for(&mut network, Duration::from_secs(10));
+    assert_eq!(messages.map(|it| count_arrivals(&network, &it)), [1, 1]);
+}
+
+#[test]
+fn optional_messages_use_only_the_spare_rate_of_a_link() {
+    let mut network = create_loaded_link((10..110).map(create_run));
+    (0..200).for_each(|index| send_message(&mut network, create_keys(index)));
+    run_for(&mut network, Duration::from_secs(3));
+    assert_eq!(network.get_sender_metric("link_pending_bytes"), 0);
+    assert_eq!(count_arrivals(&network, &create_run(109)), 1);
+    assert_eq!(count_arrivals(&network, &create_keys(0)), 1);
+}
