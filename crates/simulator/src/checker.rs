@@ -8,6 +8,7 @@ mod records;
 mod replicas;
 mod responses;
 mod results;
+mod shard_rules;
 mod splits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,6 +96,7 @@ pub(crate) struct Checker {
     /// For each coordinator, the epoch that its running process last led; 0 if none. The old
     /// process of a moved one has the index of its slot.
     pub(crate) led_epochs: Vec<u64>,
+    reported_rules: shard_rules::ReportedRules,
     /// By number and layout. A sealed layout and the next one can both elect a number.
     epochs: BTreeMap<(u64, u16), Epoch>,
     /// The highest committed height in any response, and the highest epoch that gave one.
@@ -208,6 +210,7 @@ impl Checker {
             read_keys: HashMap::default(),
             replicas: nodes.iter().filter_map(create_replica).collect(),
             led_epochs: vec![0; topology.coordinator_count.into()],
+            reported_rules: BTreeMap::new(),
             epochs: BTreeMap::new(),
             acknowledged: (0, 0),
             is_beyond_tolerance: false,

@@ -484,6 +484,7 @@ impl<'a> World<'a> {
                     .map_err(|error| violation!("P5", "{sender_id} sent a {error}"))?;
                 self.is_input_corrupted = (frame.message.as_ref())
                     .is_some_and(|message| self.corrupted_messages.contains(message));
+                self.checker.record_shard_rules(index, sender_id, &frame);
                 process.handle_frame(local_time, sender_id, frame);
             }
             NodeInput::Stop => {

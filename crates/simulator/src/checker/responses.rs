@@ -106,6 +106,7 @@ impl Checker {
     pub(crate) fn record_coordinator_exit(&mut self, coordinator: usize) {
         self.led_epochs[coordinator] = 0;
         self.streams[coordinator].clear();
+        self.reported_rules.retain(|key, _| key.0 != coordinator);
     }
 
     pub(crate) fn check_response(
@@ -254,8 +255,13 @@ impl Checker {
             ApiError::PartitionUnavailable { .. } => ("error.partition_unavailable", true),
             ApiError::Busy { .. } => ("error.busy", true),
             ApiError::Stalled { .. } => ("error.stalled", true),
-            &ApiError::RulesUnavailable { height, .. } => {
-                ("error.rules_unavailable", self.oracle.has_rules_2(height))
+            &ApiError::RulesUnavailable {
+                height,
+                rules_version,
+            } => {
+                let is_true = self.oracle.has_rules_2(height)
+                    && self.has_outdated_shard(received.coordinator, height, rules_version);
+                ("error.rules_unavailable", is_true)
             }
             ApiError::Timeout => match request {
                 Request::Submit {
