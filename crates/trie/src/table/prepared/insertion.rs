@@ -16,8 +16,15 @@ use crate::{
 
 /// Buckets that are hashed together: enough to fill the lanes, few enough to stay in cache.
 const BATCH_SIZE: usize = 4 * BURST_SIZE;
-/// The memory of an entry with the mean number of siblings, about.
-const BYTES_PER_KEY: usize = 160;
+
+/// Returns the numbers of entries and of siblings that take half of `max_bytes`, so that vectors
+/// which double stay within them. An entry has about three siblings.
+fn compute_limits(max_bytes: usize) -> [usize; 2] {
+    [
+        max_bytes / 6 / (size_of::<u64>() + size_of::<Entry>()),
+        max_bytes / 3 / size_of::<Hash>(),
+    ]
+}
 
 /// The result of [`Table::prepare_keys`]. It is valid until the table changes.
 #[derive(Default)]
@@ -39,7 +46,11 @@ impl Table {
             Some(entry_index) => insertion.renewed_indexes.push(entry_index),
             None => new_keys.push(keys[index]),
         });
-        new_keys.truncate(max_bytes / BYTES_PER_KEY);
+        let kept_count = match self.prepared.is_eviction_due() {
+            true => 0,
+            false => self.prepared.entries.len(),
+        };
+        new_keys.truncate(compute_limits(max_bytes)[0].saturating_sub(kept_count));
         insertion.entries.reserve(new_keys.len());
         for batch in new_keys.chunks(BATCH_SIZE) {
             self.append_entries(batch, &mut insertion);
@@ -94,24 +105,23 @@ impl Table {
         });
     }
 
-    /// Adds the entries of `insertion` while the cache uses at most half of `max_bytes`, so that its
-    /// allocations stay within them.
+    /// Adds the entries of `insertion`, as far as the cache stays within `max_bytes`.
     pub(crate) fn insert_prepared_keys(&mut self, mut insertion: Insertion, max_bytes: usize) {
         let prepared = &mut self.prepared;
-        let previous_expiry = prepared.last_expiry;
+        let [max_entry_count, max_sibling_count] = compute_limits(max_bytes);
+        let is_eviction_due = prepared.is_eviction_due();
         prepared.last_expiry = prepared.delta_count + MAX_DELTA_COUNT;
         let expiry = prepared.last_expiry as u8;
         for &index in &insertion.renewed_indexes {
             prepared.entries[index].expiry = expiry;
         }
-        // Only a delta invalidates an entry or makes it expire.
-        if prepared.last_expiry > previous_expiry {
+        if is_eviction_due {
             prepared.evict_entries();
         }
         insertion.entries.retain_mut(|entry| {
             let siblings = &insertion.siblings[entry.locate_siblings()];
-            let has_room = prepared.siblings.len() + siblings.len() <= max_bytes / 3 / 32
-                && prepared.prefixes.len() < max_bytes / 6 / (8 + size_of::<Entry>());
+            let has_room = prepared.siblings.len() + siblings.len() <= max_sibling_count
+                && prepared.prefixes.len() < max_entry_count;
             if entry.is_valid && has_room {
                 (entry.first_sibling, entry.expiry) = (prepared.siblings.len() as u32, expiry);
                 prepared.siblings.extend_from_slice(siblings);
@@ -124,6 +134,11 @@ impl Table {
 }
 
 impl PreparedKeys {
+    /// Returns whether a delta followed the last insertion. Nothing else ends an entry.
+    fn is_eviction_due(&self) -> bool {
+        self.last_expiry < self.delta_count + MAX_DELTA_COUNT
+    }
+
     /// Removes the invalid and the expired entries.
     fn evict_entries(&mut self) {
         let (mut entry_count, mut sibling_count) = (0, 0);
