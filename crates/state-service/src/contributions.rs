@@ -234,18 +234,24 @@ impl Contributions {
             .is_some()
     }
 
-    /// Returns all updates of `live` so far, once, when every slice has sent a part: the serial
-    /// executor replies only after the slowest. A remainder takes the place of a part that is late.
+    /// Returns all updates of `live` so far, if enough have arrived since the last result. Each round
+    /// of hashing has a cost for all of them, so only the wait for the serial executor has small ones.
     pub(crate) fn poll_early_updates(&mut self, live: &LiveAttempt) -> Option<Arc<EarlyUpdates>> {
         let attempt = self.by_tag.get_mut(&live.get_tag())?;
         let has_part = |part| attempt.by_part.values().any(|it| it.part == part);
-        let is_due = attempt.early_updates.is_none()
-            && attempt.updates.len() >= usize::from(live.slice_count)
-            && has_part(OutputPart::Early);
+        let min_eighths = match (&attempt.early_updates, has_part(OutputPart::Remainder)) {
+            (None, _) => 6,
+            (Some(_), false) => 1,
+            (Some(_), true) => 4,
+        };
+        let new_count = attempt.updates.values().flatten().count();
+        let is_due = has_part(OutputPart::Early)
+            && 8 * new_count >= min_eighths * usize::from(live.slice_count);
         is_due.then(|| {
             let lists = attempt.updates.values_mut().filter_map(Option::take);
-            let early_updates = Arc::new(EarlyUpdates::new(lists.collect()));
-            attempt.early_updates.insert(early_updates).clone()
+            let early_updates = attempt.early_updates.get_or_insert_default();
+            early_updates.append_lists(lists.collect());
+            early_updates.clone()
         })
     }
 
@@ -396,14 +402,14 @@ mod tests {
     }
 
     #[test]
-    fn early_updates_are_offered_once_at_a_part_for_each_slice_and_stay_in_the_output() {
+    fn early_updates_are_offered_in_rounds_and_stay_in_the_output() {
         use OutputPart::{Early, Remainder, Whole};
-        // The parts of slices 0 to 3 in turn, and the index of the one that makes the offer due.
-        for (parts, expected_index) in [
-            (&[Early, Whole, Early, Early][..], Some(3)),
-            (&[Whole, Whole, Whole, Early], Some(3)),
-            (&[Early, Remainder, Early, Early], Some(3)),
-            (&[Whole, Whole, Whole, Whole], None),
+        // The first parts of slices 0 to 3 in turn, and the indexes of those that make an offer due.
+        for (parts, expected_indexes) in [
+            (&[Early, Whole, Early, Early][..], &[2, 3, 5][..]),
+            (&[Whole, Whole, Whole, Early], &[3]),
+            (&[Early, Remainder, Early, Early], &[2, 4, 6]),
+            (&[Whole, Whole, Whole, Whole], &[]),
         ] {
             let mut contributions =
                 Contributions::new(Partitioning::new(2).unwrap(), 1, &create_pool());
@@ -428,11 +434,11 @@ mod tests {
                 insertion = result.unwrap();
                 offer_indexes.extend(contributions.poll_early_updates(&live).map(|_| index));
             }
-            assert_eq!(offer_indexes, expected_index.as_slice(), "{parts:?}");
+            assert_eq!(offer_indexes, expected_indexes, "{parts:?}");
             let Insertion::Complete(output) = insertion else {
                 panic!("the output of {parts:?} is not complete");
             };
-            let early_count = expected_index.map_or(0, |index| index + 1);
+            let early_count = expected_indexes.last().map_or(0, |index| index + 1);
             assert_eq!(
                 (output.early_updates.is_some(), output.updates.len()),
                 (early_count > 0, all_parts.len() - early_count)

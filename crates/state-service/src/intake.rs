@@ -232,6 +232,17 @@ impl Intake {
         }
     }
 
+    /// Starts a round of hashing for the next block's incomplete output, if one is due.
+    pub(crate) fn start_early_hashing(&mut self, state: &mut LoadedState) {
+        for (_, Attempt { live, .. }) in self.attempts.iter_attempts() {
+            if state.can_hash_early(live.session)
+                && let Some(updates) = self.contributions.poll_early_updates(live)
+            {
+                state.hash_early_updates(live.session, updates);
+            }
+        }
+    }
+
     fn handle_contribution(
         &mut self,
         now: Timestamp,
@@ -252,11 +263,7 @@ impl Intake {
             self.contributions.insert_contribution(live, contribution)?,
             state,
         ) {
-            (Insertion::Incomplete, Some(state)) if state.can_hash_early(live.session) => {
-                if let Some(updates) = self.contributions.poll_early_updates(live) {
-                    state.hash_early_updates(live.session, updates);
-                }
-            }
+            (Insertion::Incomplete, Some(state)) => self.start_early_hashing(state),
             (Insertion::Incomplete | Insertion::Copy, _) | (Insertion::Complete(_), None) => {}
             (Insertion::Complete(output), Some(state)) => {
                 state.insert_output(output);

@@ -614,6 +614,7 @@ impl Replica {
         };
         let missing = state.advance(deadlines, &mut self.epochs, self.intake.attempts())?;
         state.grant_vote(&self.epochs);
+        self.intake.start_early_hashing(state);
         self.perform_state_actions(deadlines.now(), outbox);
         if !self.catch_up.is_writing()
             && let Some(reload) = self.slot.poll_reload()

@@ -257,9 +257,9 @@ impl LoadedState {
     pub(crate) fn can_hash_early(&self, session: SessionId) -> bool {
         !self.is_store_busy()
             && !self.is_replaying
-            && self.is_resident()
-            && self.chain.contains_version(session.base_version)
             && self.chain.get_staged_height() == session.base_version.height
+            && self.chain.contains_version(session.base_version)
+            && self.is_resident()
     }
 
     /// Starts the work on the `updates` of `session` that have arrived so far.
@@ -780,7 +780,7 @@ impl LoadedState {
         }
         let help = "Keys that were not opened early, because too many were pending.";
         metrics.add_counter("dropped_open_keys", help, self.opening.dropped_key_count());
-        let help = "Blocks whose hashing began before their output was complete.";
+        let help = "Rounds of hashing that began before their block's output was complete.";
         metrics.add_counter("early_hashings", help, self.early_hashing_count);
         self.preparation.collect_metrics(metrics);
         collect_store_metrics(chain.store(), &self.storage, metrics);

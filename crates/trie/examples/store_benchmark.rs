@@ -66,9 +66,9 @@ struct Options {
     /// Number of versions that one call hashes.
     #[arg(long, default_value_t = 1)]
     hashed_together: usize,
-    /// Number of those requests whose updates are hashed before the others. Needs `--unhashed 0`.
-    #[arg(long, default_value_t = 0)]
-    early_shards: usize,
+    /// Numbers of those requests that each round hashes before the others. Needs `--unhashed 0`.
+    #[arg(long, value_delimiter = ',')]
+    early_shards: Vec<usize>,
     /// Number of calls in which the keys of those requests are prepared before the block.
     #[arg(long, default_value_t = 0)]
     preparations: usize,
@@ -297,23 +297,29 @@ impl Chain {
                 .map(|list| GroupedUpdates::new(partitioning, list)))
             .collect()
         };
+        let early: Vec<_> = stores.iter().map(|_| EarlyUpdates::default()).collect();
+        let mut early_count = 0;
+        for (round, count) in options.early_shards.iter().enumerate() {
+            for (early, lists) in early.iter().zip(&updates) {
+                early.append_lists(group_lists(&lists[early_count..][..*count]));
+            }
+            early_count += count;
+            timings.measure(["2 first round", "2 later round"][round.min(1)], || {
+                for_each_store(stores, |index, store| {
+                    store.hash_early_updates(base, &early[index])
+                })
+            });
+        }
         let groups: Vec<_> = timings.measure("2 group", || {
             for_each_store(stores, |index, _| {
-                let (early, later) = updates[index].split_at(options.early_shards);
-                let early = (!early.is_empty()).then(|| EarlyUpdates::new(group_lists(early)));
-                (early, group_lists(later))
-            })
-        });
-        timings.measure("2 hash early", || {
-            for_each_store(stores, |index, store| {
-                (groups[index].0.iter()).for_each(|early| store.hash_early_updates(base, early))
+                group_lists(&updates[index][early_count..])
             })
         });
         let write_sets: Vec<_> = timings.measure("2 resolve, stage", || {
             let stage_updates = |index: usize, store: &Store| {
-                let write_set = match &groups[index] {
-                    (Some(early), later) => store.resolve_with_early(base, early, later),
-                    (None, lists) => store.resolve_grouped(base, lists),
+                let write_set = match early_count {
+                    0 => store.resolve_grouped(base, &groups[index]),
+                    _ => store.resolve_with_early(base, &early[index], &groups[index]),
                 };
                 let write_set = write_set.unwrap();
                 store.stage(base, version, write_set.clone()).unwrap();

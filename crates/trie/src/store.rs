@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Layout, ReadCounts, SegmentReader, StoreError, WriteSet,
-    early::derive_provisional_version,
+    early::derive_provisional_versions,
     paged::Stall,
     paging::ReadPurpose,
     path::PathCache,
@@ -118,17 +118,26 @@ impl Store {
         self.push_version(&mut self.versions.write(), base, version, write_set)
     }
 
-    /// Like [`Self::stage`], but returns `None` unless `base` was staged last.
+    /// Like [`Self::stage`], but returns `None` unless `newest`, which is `base` or its child, was
+    /// staged last.
     pub(crate) fn stage_after_newest(
         &self,
+        newest: &Arc<Version>,
         base: &Arc<Version>,
         version: StateVersion,
         write_set: WriteSet,
     ) -> Option<Arc<Version>> {
         let mut versions = self.versions.write();
-        versions.last().filter(|last| Arc::ptr_eq(last, base))?;
+        versions
+            .last()
+            .filter(|last| Arc::ptr_eq(last, newest) && !base.is_removed())?;
         (self.push_version(&mut versions, base.id, version, write_set)).ok()?;
         versions.last().cloned()
+    }
+
+    pub(crate) fn get_newest_version(&self) -> Arc<Version> {
+        let versions = self.versions.read();
+        versions[versions.len() - 1].clone()
     }
 
     /// Returns whether `version` is the retained one that was staged last.
@@ -222,9 +231,9 @@ impl Store {
         for ancestor in ancestors.iter().filter(|ancestor| !ancestor.is_removed()) {
             ancestor.fold_root();
         }
-        for edge in edges {
+        for id in edges.flat_map(|edge| derive_provisional_versions(edge.parent.id)) {
             // There usually is none.
-            _ = self.discard(derive_provisional_version(edge.parent.id));
+            _ = self.discard(id);
         }
         Ok(version.fold_root())
     }

@@ -257,10 +257,10 @@ impl Stripe {
         }
     }
 
-    /// Moves the cursor of a resident stripe from `base` to its child `version`, if it is there.
-    pub(crate) fn hash_resident_child(&self, base: &Arc<Version>, version: &Arc<Version>) {
+    /// Moves the cursor of a resident stripe from `source` to `version`, if it is there.
+    pub(crate) fn hash_resident_version(&self, source: &Arc<Version>, version: &Arc<Version>) {
         let mut tree = self.tree.lock();
-        if self.is_resident() && Arc::ptr_eq(&self.contents.read().cursor, base) {
+        if self.is_resident() && Arc::ptr_eq(&self.contents.read().cursor, source) {
             // It fails only for a removed version, and then changes nothing.
             _ = self.move_cursor(&mut tree, version, &mut BucketReads::default());
         }

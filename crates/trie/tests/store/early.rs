@@ -15,11 +15,14 @@ fn group_lists(store: &Store, lists: &[UpdateList]) -> Vec<GroupedUpdates> {
     lists.iter().map(group_list).collect()
 }
 
-/// Returns the early and the later updates of `block`. Those of one key may be on both sides.
-fn divide_updates(rng: &mut StdRng, block: &Block) -> [UpdateList; 2] {
+/// Returns three early lists and the later updates of `block`. Those of one key may be in several.
+fn divide_updates(rng: &mut StdRng, block: &Block) -> [UpdateList; 4] {
     let later_probability = [0.0, 0.1, 0.1, 0.5, 1.0][rng.random_range(0..5)];
-    let mut lists: [UpdateListBuilder; 2] = Default::default();
-    let mut draw_side = || usize::from(rng.random_bool(later_probability));
+    let mut lists: [UpdateListBuilder; 4] = Default::default();
+    let mut draw_side = || match rng.random_bool(later_probability) {
+        true => 3,
+        false => rng.random_range(0..8usize).saturating_sub(5),
+    };
     for (key, (set_value, credit)) in block {
         set_value.inspect(|value| lists[draw_side()].push_set(key, value));
         lists[draw_side()].push_credit(key, 7);
@@ -36,10 +39,16 @@ fn check_chain(mut rng: StdRng, store: Store, keys: &[Key], genesis: Records) {
         let block = draw_block(&mut rng, keys);
         let lists = divide_updates(&mut rng, &block);
         let expected = store.resolve(base, &lists).unwrap();
-        let early = EarlyUpdates::new(group_lists(store, &lists[..1]));
+        let early = EarlyUpdates::default();
+        for list in lists[..3].chunks(1) {
+            if rng.random_bool(0.4) {
+                store.hash_early_updates(base, &early);
+            }
+            early.append_lists(group_lists(store, list));
+        }
         let version = base.derive_child(&Hash(rng.random()));
         let stage_version = || {
-            let later_lists = group_lists(store, &lists[1..]);
+            let later_lists = group_lists(store, &lists[3..]);
             let actual = store.resolve_with_early(base, &early, &later_lists);
             let actual = actual.unwrap();
             assert_eq!(
