@@ -24,6 +24,7 @@ mod rules_fence;
 mod scheduler;
 mod session;
 mod shard_status;
+mod shared_verification;
 mod timing;
 mod trace;
 mod voter_answer;
@@ -62,5 +63,6 @@ pub use session::{BlockRun, Body, Contribution, OutputPart, ReadId, ReadRefusal,
 pub use shard_status::{
     Build, PartitionReplicas, PathProbe, ShardStatus, SliceProgress, SliceReport,
 };
+pub use shared_verification::VerificationStep;
 pub use timing::{Backoff, LatencyEstimator, TimerLag};
 pub use trace::{BlockEvent, CriticalPath, StageSpan, Step, TraceMessage};

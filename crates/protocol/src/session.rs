@@ -106,6 +106,13 @@ pub enum Body {
         /// The keys that the slice only credits. They only fill a cache.
         credited_keys: KeyList,
     },
+    /// Shard to shard, from protocol 7 on: a step in which other hosts verify a part of a slice.
+    Verification {
+        /// Index of the slice.
+        slice: u16,
+        /// The step.
+        step: crate::VerificationStep,
+    },
 }
 
 /// A run outside any session. The shard derives its digest and verifies its signatures, which needs
@@ -209,6 +216,10 @@ impl Body {
             Self::Assign(assignment) | Self::AssignSummarized { assignment, .. } => {
                 ("assign", [0, 0, assignment.backups.len() as u16])
             }
+            Self::Verification { slice, step } => {
+                let (kind, index) = step.describe_identity();
+                (kind, [*slice, 0, index])
+            }
             Self::Verified { slice, .. } => ("verified", [*slice, 0, 0]),
             Self::Summary { slice, .. } => ("summary", [*slice, 0, 0]),
             Self::Program { slice, .. } => ("program", [*slice, 0, 0]),
@@ -241,6 +252,7 @@ impl Body {
             | Self::Program { program: bytes, .. }
             | Self::Dependency { payload: bytes, .. } => bytes.len(),
             Self::Failed { .. } | Self::Verified { .. } | Self::StoredReadRequest { .. } => 0,
+            Self::Verification { step, .. } => step.estimate_bytes(),
             Self::ReadRequest { keys, .. } => keys.as_bytes().len(),
             Self::PagedReadRequest {
                 keys,

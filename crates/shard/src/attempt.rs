@@ -10,7 +10,7 @@ use kiroa_planner::TaskId;
 use kiroa_protocol::{
     Body, ChainForecast, Envelope, JobClass, LiveAttempt, Message, Outbox, OutputPart,
     PackedContribution, PartitionReplicas, ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure,
-    SliceProgress, Stage, Tag, Timestamp, get_epoch_owner,
+    SliceProgress, Stage, Tag, Timestamp, VerificationStep, get_epoch_owner,
 };
 use kiroa_types::{Hash, KeyList, NodeId, Topology, ValueList};
 
@@ -29,6 +29,7 @@ use crate::{
     preparation::{Preparations, StoredKeys},
     serial_work::SerialWork,
     shard::Completion,
+    shared_verification::{SharedVerification, SharingContext},
     templates::TemplateStore,
     verification::Verification,
     verification_meter::VerificationMeter,
@@ -47,6 +48,7 @@ pub(crate) struct Environment {
     pub(crate) templates: TemplateStore,
     pub(crate) hedge_policy: HedgePolicy,
     pub(crate) verification_meter: VerificationMeter,
+    pub(crate) sharing: Arc<SharingContext>,
     pub(crate) counters: Counters,
 }
 
@@ -363,6 +365,7 @@ pub(crate) struct Attempt {
     /// The slices that have not failed.
     slices: BTreeMap<u16, SliceState>,
     pub(crate) serial_work: SerialWork,
+    shared_verification: SharedVerification,
     /// Whether there is evidence that replicas can answer at the read version. Until then a read
     /// may be parked, and a hedge would only be parked too.
     is_read_version_staged: bool,
@@ -444,9 +447,35 @@ impl Attempt {
             (state.executor, state.verification) = (Some(Box::new(executor)), Some(run.clone()));
             state.run = Some(run.clone());
             state.advance_slice(slice, scope);
+            // Under a backlog no shard is idle, and the runs of a whole block arrive together.
+            if let Some(assignment) = self.exchange.assignment()
+                && self.is_parent_committed
+                && assignment.placements[usize::from(slice)].is_whole_batch
+            {
+                (self.shared_verification).request_help((slice, run), assignment, scope);
+            }
             has_started = true;
         }
         has_started
+    }
+
+    /// Handles `step` of `slice` from the shard `sender`. A request can overtake the assignment.
+    pub(crate) fn handle_verification_step(
+        &mut self,
+        (sender, slice, step): (u16, u16, VerificationStep),
+        scope: &mut Scope<'_>,
+    ) {
+        let Some(assignment) = self.exchange.assignment() else {
+            if step == VerificationStep::Request {
+                let body = Body::Verification { slice, step };
+                self.exchange.defer_message(NodeId::Shard(sender), body, 0);
+            }
+            return;
+        };
+        let is_idle =
+            (self.slices.values()).all(|it| it.run.is_some() && it.verification.is_none());
+        (self.shared_verification).handle_step((sender, slice, step), (assignment, is_idle), scope);
+        self.advance_slices(scope);
     }
 
     pub(crate) fn iter_reads(&self) -> impl Iterator<Item = &PartitionRead> {

@@ -5,6 +5,7 @@ kiroa_protocol::define_counters! {
     prefetched_keys: "Base values received from replicas.",
     executed_transactions: "Transactions executed, including those of retired attempts.",
     verified_transactions: "Transactions whose signatures were checked.",
+    shared_verdicts: "Verdicts that other shards computed for this shard's slices.",
     skipped_verification_jobs: "Verification jobs whose block or batch was dropped first.",
     dependency_messages_sent: "Dependency messages sent to other slices.",
     dependency_messages_received: "Dependency messages accepted from other slices.",

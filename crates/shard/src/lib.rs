@@ -20,6 +20,7 @@ mod runs;
 mod serial_host;
 mod serial_work;
 mod shard;
+mod shared_verification;
 mod templates;
 mod verification;
 mod verification_meter;

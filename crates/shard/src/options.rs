@@ -7,6 +7,9 @@ use std::time::Duration;
 pub struct ShardOptions {
     /// Maximum number of transactions in one verification job. A slice is divided evenly.
     pub verification_chunk_transactions: usize,
+    /// The unverified chunks of an ordered batch that its shard sends to no other, because it verifies
+    /// them within a round trip. It is no node setting; the simulator lowers it for its small blocks.
+    pub unshared_chunk_count: usize,
     /// Lower bound of the adaptive delay before a read is repeated on another replica.
     pub min_hedge_delay: Duration,
     /// Upper bound of that delay after backoff.
@@ -28,6 +31,7 @@ impl Default for ShardOptions {
     fn default() -> Self {
         Self {
             verification_chunk_transactions: 640,
+            unshared_chunk_count: 4,
             min_hedge_delay: Duration::from_millis(10),
             max_hedge_delay: Duration::from_secs(1),
             initial_hedge_credit_keys: 2048,

@@ -21,6 +21,7 @@ use crate::{
     prefetch::HedgePolicy,
     preparation::{PreparationCompletion, SummaryCompletion},
     serial_host::{SerialCompletion, SerialHost},
+    shared_verification::{HelperCompletion, SharingContext},
     templates::{TemplateCompletion, TemplateOrigin, TemplateStore},
     verification::VerifiedChunk,
 };
@@ -48,6 +49,7 @@ pub(crate) enum Completion {
     Serial(SerialCompletion),
     Binding(Box<SerialExecutor>),
     Verdicts(VerifiedChunk),
+    Helper(Box<HelperCompletion>),
     Run(RunCompletion),
     Prepared(PreparationCompletion),
     Summarized(SummaryCompletion),
@@ -64,6 +66,11 @@ impl Shard {
         (build, runtime): (BuildId, Arc<dyn Runtime>),
         options: ShardOptions,
     ) -> Self {
+        let sharing = Arc::new(SharingContext {
+            shard: index,
+            runtime: runtime.clone(),
+            unshared_chunk_count: options.unshared_chunk_count,
+        });
         Self {
             id: index,
             build: Build::new(build, &*runtime),
@@ -78,6 +85,7 @@ impl Shard {
                 templates: TemplateStore::new(options.max_preloaded_bytes),
                 hedge_policy: HedgePolicy::new(&options),
                 verification_meter: Default::default(),
+                sharing,
                 counters: Counters::default(),
             },
             intake: Intake::new(index, runtime, topology.partitioning, options),
@@ -372,6 +380,12 @@ impl Shard {
                 self.serial_host.finish_binding(*executor);
                 self.start_serial_jobs(now, outbox);
             }
+            Completion::Helper(completion) => {
+                let HelperCompletion { tag, owner, reply } = *completion;
+                if let Some(body) = reply.filter(|_| self.fence.get_state(&tag).is_some()) {
+                    outbox.send_message(NodeId::Shard(owner), Envelope::new(tag, body));
+                }
+            }
             Completion::Verdicts(chunk) => {
                 let counters = &mut self.environment.counters;
                 counters.verified_transactions += chunk.verdicts.len() as u64;
@@ -593,6 +607,9 @@ fn dispatch_body(
             NodeId::Shard(sender),
         ) if exchange.is_host(source, sender) && exchange.is_host(destination, shard) => {
             attempt.handle_dependency((source, destination, round), payload, scope)
+        }
+        (Body::Verification { slice, step }, NodeId::Shard(sender)) => {
+            attempt.handle_verification_step((sender, slice, step), scope)
         }
         (ref body @ Body::Dependency { ref payload, .. }, NodeId::Shard(_)) => {
             exchange.defer_message(from, body.clone(), payload.len())

@@ -96,6 +96,20 @@ impl Verification {
         self.queued_height.store(u64::MAX, Ordering::Relaxed);
     }
 
+    pub(crate) fn iter_unverified_chunks(&self) -> impl Iterator<Item = usize> {
+        (0..self.chunks.len()).filter(|&chunk| self.chunks[chunk].get().is_none())
+    }
+
+    pub(crate) fn get_chunk(&self, chunk: usize) -> &[Bytes] {
+        let rest = &self.transactions[chunk * self.chunk_size..];
+        &rest[..rest.len().min(self.chunk_size)]
+    }
+
+    /// Keeps the first `verdicts` of `chunk`.
+    pub(crate) fn store_chunk(&self, chunk: usize, verdicts: Vec<bool>) {
+        self.chunks[chunk].get_or_init(|| verdicts);
+    }
+
     pub(crate) fn count_verified_chunks(&self) -> u64 {
         self.chunks.iter().filter_map(OnceLock::get).count() as u64
     }
@@ -129,13 +143,8 @@ impl VerificationJob {
             .upgrade()
             .filter(is_needed)
             .map(|verification| {
-                let chunk: Vec<&[u8]> = verification.transactions
-                    [self.chunk * verification.chunk_size..]
-                    .iter()
-                    .take(verification.chunk_size)
-                    .map(AsRef::as_ref)
-                    .collect();
-                runtime.verify_transactions(&chunk)
+                let chunk = verification.get_chunk(self.chunk).iter().map(AsRef::as_ref);
+                runtime.verify_transactions(&Vec::from_iter(chunk))
             });
         VerifiedChunk {
             job: self,
@@ -151,7 +160,7 @@ impl VerifiedChunk {
         if let Some(verification) = self.job.verification.upgrade()
             && !self.verdicts.is_empty()
         {
-            verification.chunks[self.job.chunk].get_or_init(|| self.verdicts);
+            verification.store_chunk(self.job.chunk, self.verdicts);
             return verification
                 .chunks
                 .iter()

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use kiroa_protocol::{
     Body, Envelope, HeartbeatId, LiveAttempts, Message, Phase, Query, QueryAnswer, ReadRefusal,
     ReplicaHeartbeat, SERIAL_SLICE, ShardStatus, SliceFailure, SliceProgress, SliceReport, Tag,
+    VerificationStep,
 };
 use kiroa_types::{
     Hash, Key, KeyList, NodeId, StateVersion, Topology, Update, UpdateListBuilder, Value,
-    ValueList, ValueListBuilder,
+    ValueList, ValueListBuilder, encode_batch,
 };
 
 use crate::random::Random;
@@ -86,6 +87,13 @@ fn corrupt_content(mut body: Body) -> Body {
             *keys = KeyList::from_keys(&keys.as_keys().iter().rev().copied().collect::<Vec<_>>());
         }
         Body::StoredReadRequest { digest, .. } => digest.0[0] ^= 1,
+        Body::Verification { step, .. } => match step {
+            VerificationStep::Request | VerificationStep::Offer => {}
+            VerificationStep::Chunk { batch, .. } => *batch = encode_batch(&[[0]]).into(),
+            VerificationStep::Verdicts { verdicts, .. } => {
+                verdicts.iter_mut().for_each(|it| *it ^= true)
+            }
+        },
         Body::ReadReply { .. } | Body::Failed { .. } | Body::Verified { .. } => {}
     }
     body
@@ -109,6 +117,11 @@ fn break_shape(mut body: Body) -> Body {
             *bytes = UNDECODABLE_BYTES;
         }
         Body::StoredReadRequest { read_count, .. } => *read_count = u32::MAX,
+        Body::Verification { step, .. } => match step {
+            VerificationStep::Request | VerificationStep::Offer => {}
+            VerificationStep::Chunk { batch, .. } => *batch = UNDECODABLE_BYTES,
+            VerificationStep::Verdicts { verdicts, .. } => verdicts.push(true),
+        },
         Body::PagedReadRequest { credited_keys, .. } => {
             *credited_keys = KeyList::from_keys(&[Hash::ZERO, Hash([0xff; 32])])
         }
@@ -126,6 +139,7 @@ fn set_slice(mut body: Body, index: u16) -> Body {
         | Body::Program { slice, .. }
         | Body::Failed { slice, .. }
         | Body::Verified { slice, .. }
+        | Body::Verification { slice, .. }
         | Body::Dependency { source: slice, .. } => *slice = index,
         Body::ReadRequest { id, .. }
         | Body::PagedReadRequest { id, .. }

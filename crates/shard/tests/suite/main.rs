@@ -7,6 +7,7 @@ mod fuzzing;
 mod machine;
 mod preparation;
 mod reads;
+mod shared_verification;
 mod stale_jobs;
 mod streaming;
 mod support;

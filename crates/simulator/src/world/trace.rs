@@ -87,6 +87,7 @@ fn describe_message(message: &Message) -> String {
                 ),
                 Body::Summary { slice, .. }
                 | Body::Program { slice, .. }
+                | Body::Verification { slice, .. }
                 | Body::Verified { slice, .. } => {
                     format!("slice {slice}")
                 }

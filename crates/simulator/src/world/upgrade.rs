@@ -23,7 +23,9 @@ fn needs_protocol_7(message: &Message) -> bool {
         | Message::Handover(_)
         | Message::DivergentStatus(..) => true,
         Message::Session(envelope) => match envelope.inspect_content().1 {
-            Body::PagedReadRequest { .. } | Body::AssignSummarized { .. } => true,
+            Body::Verification { .. }
+            | Body::PagedReadRequest { .. }
+            | Body::AssignSummarized { .. } => true,
             Body::Summary { summary: bytes, .. }
             | Body::Program { program: bytes, .. }
             | Body::Dependency { payload: bytes, .. } => {

@@ -120,3 +120,14 @@ fn manifest_commits_without_an_error_although_a_shard_loses_the_batch_that_it_su
     assert!(coverage.get_count("client.supplied_run") > 0);
     assert_eq!(errors, [""; 0]);
 }
+
+/// Only the shards with the largest batches are still verifying when a block is assigned.
+#[test]
+fn p1_idle_shards_verify_a_part_of_a_late_batch() {
+    let mut scenario = build_lead_scenario(20);
+    scenario.hardware.verification_time = millis(4);
+    scenario.hardware.core_count = 1;
+    scenario.options.shard.verification_chunk_transactions = 1;
+    scenario.options.shard.unshared_chunk_count = 1;
+    assert_scenario_passes(scenario, &["node.shared_verdicts"]);
+}

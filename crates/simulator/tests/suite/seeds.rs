@@ -51,6 +51,7 @@ const REQUIRED_COUNTERS: &str = "
     rules.scheduled rules.block_of_version_2 stop.outdated_rules
     client.batch_manifest check.early_values node.early_read_hits node.early_read_misses node.early_record_hits
     node.batch_summary_hits node.batch_summary_misses node.compared_blocks node.skipped_summaries
+    node.shared_verdicts
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.
