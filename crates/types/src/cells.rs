@@ -93,6 +93,19 @@ pub struct Cells {
 }
 
 impl Cells {
+    /// Creates one unchanged cell for each of `counters`.
+    #[inline]
+    pub fn from_counters(counters: impl Iterator<Item = u64>) -> Self {
+        let create_cell = |counter: u64| Cell {
+            word: counter.to_le_bytes(),
+            ..Cell::default()
+        };
+        Self {
+            cells: counters.map(create_cell).collect(),
+            ..Self::default()
+        }
+    }
+
     /// Reserves space for `added_count` more cells.
     pub fn reserve_cells(&mut self, added_count: usize) {
         self.cells.reserve(added_count);

@@ -160,6 +160,29 @@ impl ValueList {
             Some(value)
         })
     }
+
+    /// Appends the counter of each value to `counters`. A value that is neither absent nor a counter
+    /// gives 0, and is appended to `other_values` with its index in `counters`.
+    pub fn append_counters<'a>(
+        &'a self,
+        counters: &mut Vec<u64>,
+        other_values: &mut Vec<(usize, &'a [u8])>,
+    ) {
+        let (start, mut rest) = (counters.len(), &self.bytes[..]);
+        counters.extend((start..start + self.count).map(|index| {
+            // Absent values and counters alternate unpredictably, so they share a branch.
+            if let Some(&[length, ref word @ ..]) = rest.first_chunk::<9>()
+                && length & !8 == 0
+            {
+                rest = &rest[1 + usize::from(length)..];
+                return u64::from_le_bytes(*word) * u64::from(length / 8);
+            }
+            let value;
+            (value, rest) = split_value(rest).expect("construction validates the entries");
+            other_values.extend((value.len() & !8 != 0).then_some((index, value)));
+            value.as_array().copied().map_or(0, u64::from_le_bytes)
+        }));
+    }
 }
 
 /// Builds a [`ValueList`].

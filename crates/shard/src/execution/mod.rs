@@ -22,6 +22,7 @@ mod short_request;
 mod slice;
 mod task;
 mod template;
+mod template_bindings;
 
 pub(crate) use changed_keys::ChangedKeys;
 pub use declaration::{UnorderedClasses, UnorderedDeclaration};

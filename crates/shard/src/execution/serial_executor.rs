@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::BTreeMap, iter::zip, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_types::{
-    BlockContext, Cells, CompactRuntime, Hash, Runtime, SlotState,
+    BlockContext, Cells, CompactRuntime, Runtime, SlotState,
     limits::{MAX_BLOCK_ACCESSES, MAX_SLICES},
 };
 
@@ -16,9 +16,10 @@ use super::{
     serial_message::{CellGroup, Item, RequestHeader, visit_items},
     serial_replies::PendingReplies,
     short_request::{NO_CELL, ShortHeader, TemplateSelection},
+    template_bindings::TemplateBindings,
 };
 
-/// Bound on the shared cells that a block reserves or binds before their requests arrive.
+/// Bound on the shared cells for which a block reserves memory before their requests arrive.
 const MAX_ANTICIPATED_CELLS: usize = 1 << 19;
 
 /// Executes the requests of one chain's slices, and retains the changes that later blocks need.
@@ -30,8 +31,8 @@ pub struct SerialExecutor {
     window: ChangeWindow,
     /// The shared cells of the current block, followed during a request by its private cells.
     cells: Cells,
-    /// Until the end of the chain's first block: by the digest of a template, the cell of each key.
-    bound_templates: BTreeMap<Hash, Vec<u32>>,
+    /// Empty after the chain's first block.
+    bindings: TemplateBindings,
     block: Option<BlockProgress>,
     has_failed: bool,
     executed_count: u64,
@@ -74,8 +75,8 @@ impl SerialExecutor {
     pub fn recycle_memory(mut self) -> Option<Self> {
         self.window.remove_blocks();
         self.cells.remove_cells();
-        self.bound_templates.clear();
-        let is_small = self.window.get_capacity() <= 2 * MAX_ANTICIPATED_CELLS;
+        self.bindings.remove_templates();
+        let is_small = self.window.get_capacity() <= MAX_ANTICIPATED_CELLS;
         is_small.then_some(Self {
             block: None,
             has_failed: false,
@@ -85,31 +86,17 @@ impl SerialExecutor {
 
     /// Returns whether [`Self::bind_template`] has room for `template`.
     pub(crate) fn can_bind_template(&self, template: &ParsedTemplate) -> bool {
-        let key_count: usize = self.bound_templates.values().map(Vec::len).sum();
-        self.block.is_none()
-            && !self.has_failed
-            && self.window.count_entries() + template.identities().len() <= MAX_ANTICIPATED_CELLS
-            && key_count + template.key_count() <= 4 * MAX_ANTICIPATED_CELLS
+        self.block.is_none() && !self.has_failed && self.bindings.can_bind(template)
     }
 
-    /// Before the chain's first block, gives each identity of `template` a cell of that block, if there
-    /// is room. Its request then needs no search. A cell that no request names has neither a value
-    /// nor a change, so this affects no reply (P2).
+    /// Before the chain's first block, finds the cells of that block which `template` may share, if
+    /// there is room. Its request then needs no search. A cell that no request names has neither a
+    /// value nor a change, so this affects no reply (P2).
     pub fn bind_template(&mut self, template: &ParsedTemplate) {
-        if !self.can_bind_template(template) {
-            return;
+        if self.can_bind_template(template) {
+            self.bindings.bind_template(template, &mut self.window);
+            (self.cells).extend_to_count(self.window.count_block_entries());
         }
-        let (window, identities) = (&mut self.window, template.identities());
-        if self.bound_templates.is_empty() {
-            (window.begin_block(0, &self.cells)).expect("a window can keep no block");
-        }
-        (window.reserve_entries(identities.len())).expect("the window has few entries");
-        let (mut cells, mut key_cells) = (Vec::new(), vec![NO_CELL; template.key_count()]);
-        window.bind_cells(identities, &mut cells);
-        zip(template.list_identified_keys(), cells)
-            .for_each(|(key, cell)| key_cells[key as usize] = cell);
-        self.cells.extend_to_count(window.count_block_entries());
-        self.bound_templates.insert(template.digest(), key_cells);
     }
 
     /// Starts the block with `context`, whose `slice_count` slices prefetched at `read_height`. It
@@ -122,7 +109,7 @@ impl SerialExecutor {
     ) -> Result<(), ExecutionError> {
         let has_failed = std::mem::replace(&mut self.has_failed, true);
         // The window has then begun this block.
-        let has_bound_cells = self.block.is_none() && !self.bound_templates.is_empty();
+        let has_bound_cells = self.block.is_none() && !self.bindings.is_empty();
         let finished_height = self
             .block
             .as_ref()
@@ -143,7 +130,7 @@ impl SerialExecutor {
             })?;
         if !has_bound_cells {
             self.cells.remove_cells();
-            self.bound_templates.clear();
+            self.bindings.remove_templates();
         }
         self.block = Some(BlockProgress {
             context: *context,
@@ -231,8 +218,7 @@ impl SerialExecutor {
             Some(template) => {
                 let header = ShortHeader::take(&mut rest, template)?;
                 cell_indexes.reserve(header.cell_counts.iter().sum());
-                let key_cells = self.bound_templates.get(&template.digest());
-                let key_cells = key_cells.map_or(&[][..], Vec::as_slice);
+                let key_cells = self.bindings.get_key_cells(template);
                 let identities = header.take_identities(&mut rest, key_cells, &mut cell_indexes)?;
                 let selection = Some(header.selection);
                 (
@@ -245,7 +231,7 @@ impl SerialExecutor {
         };
         // Growing the window for each request would rebuild its index several times. A slice adds
         // cells only if a later one needs them, so on average at most half of its cells are new.
-        let anticipated_count = match block.cell_count == 0 && self.bound_templates.is_empty() {
+        let anticipated_count = match block.cell_count == 0 && self.bindings.is_empty() {
             true => {
                 MAX_ANTICIPATED_CELLS.min(identities.len() * usize::from(block.slice_count) / 2)
             }

@@ -174,7 +174,7 @@ impl ShortHeader {
 
     /// Removes the identities that follow the header from the front of `rest`. Appends to
     /// `cell_indexes` the element of `key_cells` for each shared cell, and returns the identity of
-    /// each that got [`NO_CELL`]. `key_cells` is empty, or has a cell for each identity of the template.
+    /// each that got [`NO_CELL`]. `key_cells` is empty, or has one for each key of the template.
     pub(super) fn take_identities(
         &self,
         rest: &mut &[u8],

@@ -166,20 +166,21 @@ impl ReadLayout {
         self.value_indexes[self.key_indexes[access] as usize]
     }
 
-    /// Returns the index of the value of `key`, unless the slice only credits that key.
-    #[inline]
-    pub(super) fn find_value_index(&self, key: usize) -> Option<usize> {
-        let index = self.value_indexes[key];
-        (index != NOT_READ).then_some(index as usize)
+    /// Returns the index of each key's value, which is [`u32::MAX`] if the slice only credits that key.
+    pub(super) fn value_indexes(&self) -> &[u32] {
+        &self.value_indexes
     }
 
-    /// Concatenates `lists`, if they have one value for each key that was read.
+    /// Returns whether `lists` have one value for each key that was read.
+    pub(super) fn is_answered_by(&self, lists: &[ValueList]) -> bool {
+        (lists.iter().map(ValueList::len)).eq(self.key_counts.iter().copied())
+    }
+
+    /// Concatenates `lists`, if they answer the reads.
     pub(super) fn collect_values<'a>(&self, lists: &'a [ValueList]) -> Option<Vec<&'a [u8]>> {
         let mut values = Vec::with_capacity(self.count_keys());
         lists.iter().for_each(|list| values.extend(list.iter()));
-        (lists.iter().map(ValueList::len))
-            .eq(self.key_counts.iter().copied())
-            .then_some(values)
+        self.is_answered_by(lists).then_some(values)
     }
 
     /// Returns the total number of keys read.
