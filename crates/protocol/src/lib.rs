@@ -56,7 +56,7 @@ pub use machine::{
     Timestamp,
 };
 pub use metrics::{MetricKind, Metrics, Sample};
-pub use packing::PackedContribution;
+pub use packing::{KeyIndexes, PackedContribution};
 pub use rules_fence::{ForeignRules, RulesClaim, RulesFence};
 pub use scheduler::RunScheduler;
 pub use session::{BlockRun, Body, Contribution, OutputPart, ReadId, ReadRefusal, SliceFailure};

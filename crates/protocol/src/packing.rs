@@ -45,36 +45,38 @@ pub struct PackedContribution {
 
 /// Finds the indexes of the first 65,535 keys of a list, by linear probing. A slot has two bytes, so
 /// the table stays in the cache.
-struct KeyIndexes<'a> {
-    keys: &'a [Key],
+pub struct KeyIndexes {
+    keys: KeyList,
     /// An index plus 1, or 0 if free. At most a quarter is used, so most searches visit one slot.
     slots: Vec<u16>,
     /// Has a random seed, because senders can grind keys. It affects no result.
     hasher: foldhash::fast::RandomState,
 }
 
-impl<'a> KeyIndexes<'a> {
-    fn new(keys: &'a [Key]) -> Self {
-        let keys = &keys[..keys.len().min(u16::MAX.into())];
+impl KeyIndexes {
+    /// Indexes `list`.
+    pub fn new(list: &KeyList) -> Self {
+        let keys = &list.as_keys()[..list.len().min(u16::MAX.into())];
         let mut table = Self {
-            keys,
+            keys: list.clone(),
             slots: vec![0; (4 * keys.len()).next_power_of_two()],
             hasher: Default::default(),
         };
         for (key, number) in keys.iter().zip(1..=u16::MAX) {
-            let position = table.find_slot(key);
+            let position = table.find_slot(keys, key);
             table.slots[position] = number;
         }
         table
     }
 
-    /// Returns the position of the slot of `key`, which is free if the table lacks it.
+    /// Returns the position of the slot of `key`, which is free if the table lacks it. `keys` are
+    /// those of the table.
     #[inline(always)]
-    fn find_slot(&self, key: &Key) -> usize {
+    fn find_slot(&self, keys: &[Key], key: &Key) -> usize {
         let mask = self.slots.len() - 1;
         let mut position = self.hasher.hash_one(key.get_prefix()) as usize & mask;
         while let Some(index) = self.slots[position].checked_sub(1)
-            && self.keys[usize::from(index)] != *key
+            && keys[usize::from(index)] != *key
         {
             position = (position + 1) & mask;
         }
@@ -82,16 +84,21 @@ impl<'a> KeyIndexes<'a> {
     }
 
     #[inline(always)]
-    fn find_index(&self, key: &Key) -> Option<u16> {
-        self.slots[self.find_slot(key)].checked_sub(1)
+    fn find_index(&self, keys: &[Key], key: &Key) -> Option<u16> {
+        self.slots[self.find_slot(keys, key)].checked_sub(1)
     }
 }
 
 impl Contribution {
     /// Packs the updates for a replica that holds `read_keys`, or for any replica.
     pub fn pack(&self, read_keys: Option<&KeyList>) -> PackedContribution {
+        self.pack_with_indexes(read_keys.map(KeyIndexes::new).as_ref())
+    }
+
+    /// Like [`Self::pack`], given the `indexes` of those keys.
+    pub fn pack_with_indexes(&self, indexes: Option<&KeyIndexes>) -> PackedContribution {
+        let read_keys = indexes.map(|indexes| &indexes.keys);
         let keys = read_keys.map_or(&[][..], KeyList::as_keys);
-        let indexes = KeyIndexes::new(keys);
         let mut bytes = Vec::with_capacity(self.updates.as_bytes().len());
         for (key, update) in self.updates.iter() {
             let credit_bytes;
@@ -108,7 +115,7 @@ impl Contribution {
                 8 - u64::from_le_bytes(counter).leading_zeros() as usize / 8
             });
             let tag = first_tag + length as u8;
-            if let Some(index) = indexes.find_index(key) {
+            if let Some(index) = indexes.and_then(|it| it.find_index(keys, key)) {
                 let [low, high] = index.to_le_bytes();
                 bytes.extend_from_slice(&[tag | INDEX_FLAG, low, high]);
             } else {

@@ -24,7 +24,7 @@ use crate::{
         ChangedKeys, MISSING_TEMPLATE_ROUND, SHORT_REQUEST_ROUND, TEMPLATE_REQUEST_ROUND,
         attach_template,
     },
-    outputs::{RetainedKeys, pack_outputs},
+    outputs::{RetainedKeys, pack_outputs, push_retained_keys},
     prefetch::{HedgePolicy, PartitionRead},
     preparation::{Preparations, StoredKeys},
     serial_work::SerialWork,
@@ -584,14 +584,10 @@ impl Attempt {
             .get(usize::from(partition))
             .and_then(Option::as_ref))
         .filter(|_| id.retry == ReadId::RETENTION || read.is_initial(id.retry));
-        let retain_keys = |keys: &KeyList| RetainedKeys {
-            partition,
-            replica,
-            keys: keys.clone(),
-        };
         if id.retry == ReadId::RETENTION {
-            let stored = stored.filter(|_| values.is_ok());
-            (state.retained_keys).extend(stored.map(|it| retain_keys(&it.keys)));
+            if let Some(stored) = stored.filter(|_| values.is_ok()) {
+                push_retained_keys(&mut state.retained_keys, (partition, replica), &stored.keys);
+            }
             state.retention_wait.remove_replica(from);
             return state.advance_slice(id.slice, scope);
         }
@@ -599,9 +595,9 @@ impl Attempt {
             return;
         }
         let keys = stored.map_or(&read.keys, |stored| &stored.keys);
-        state
-            .retained_keys
-            .extend(values.is_ok().then(|| retain_keys(keys)));
+        if values.is_ok() {
+            push_retained_keys(&mut state.retained_keys, (partition, replica), keys);
+        }
         let environment = &mut *scope.environment;
         let is_key_miss = stored.is_some() && values == Err(ReadRefusal::UnknownKeys);
         environment.counters.stored_key_misses += u64::from(is_key_miss);
