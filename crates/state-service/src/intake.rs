@@ -209,6 +209,24 @@ impl Intake {
         (self.reads).handle_request(chain, (version, tag), live.read_version, read);
     }
 
+    /// Subscribes a paged replica to the new shards among `nodes`. Until then, their slices read two
+    /// replicas, and each replica reads their credited keys.
+    pub(crate) fn subscribe_to_shards(
+        &mut self,
+        now: Timestamp,
+        nodes: &BTreeSet<NodeId>,
+        slot: &StateSlot,
+    ) {
+        if slot.get_loaded().is_none_or(LoadedState::is_resident) {
+            return;
+        }
+        for &node in nodes.iter().filter(|it| matches!(it, NodeId::Shard(_))) {
+            if self.subscriptions.poll_first_request(now, node) {
+                self.actions.push(IntakeAction::SetSubscription(node, true));
+            }
+        }
+    }
+
     /// Keeps or cancels the subscription to `shard`, which has sent keys to open.
     fn review_subscription(&mut self, now: Timestamp, shard: NodeId, slot: &StateSlot) {
         match slot.get_loaded().is_some_and(|state| !state.is_resident()) {

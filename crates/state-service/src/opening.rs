@@ -217,6 +217,11 @@ impl Subscriptions {
         (self.next_request_times).insert(shard, now + SUBSCRIPTION_INTERVAL);
     }
 
+    /// Returns whether to ask `shard`, because it has never been asked.
+    pub(crate) fn poll_first_request(&mut self, now: Timestamp, shard: NodeId) -> bool {
+        !self.next_request_times.contains_key(&shard) && self.poll_request(now, shard)
+    }
+
     /// Returns whether to ask `shard`, which has sent an output.
     pub(crate) fn poll_request(&mut self, now: Timestamp, shard: NodeId) -> bool {
         let is_due = (self.next_request_times.get(&shard)).is_none_or(|&time| time <= now);

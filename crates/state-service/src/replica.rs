@@ -584,6 +584,9 @@ impl Replica {
         }
         self.advance_state(deadlines, outbox)?;
         self.report_disk_progress(now, outbox);
+        if self.epochs.leader().is_some() {
+            (self.intake).subscribe_to_shards(now, &self.known_nodes, &self.slot);
+        }
         self.is_log_stalled = (self.slot.get_loaded()).is_some_and(|it| it.log().is_stalled(now));
         let sources = StatusSources {
             incarnation: self.incarnation,

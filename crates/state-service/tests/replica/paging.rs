@@ -364,3 +364,13 @@ fn read_opens_its_credited_keys_in_its_own_job_and_only_a_paged_replica_stays_su
         assert_eq!(take_subscriptions(&mut cluster).contains(&false), !is_paged);
     }
 }
+
+#[test]
+fn paged_replica_subscribes_before_the_first_block() {
+    for (mut cluster, is_paged) in [
+        (create_paged_cluster(1), true),
+        (Cluster::create_voting(1), false),
+    ] {
+        assert_eq!(take_subscriptions(&mut cluster).contains(&true), is_paged);
+    }
+}
