@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs preloaded blocks on three zones, each a network namespace, with 1% of the messages 2 s late.
-# The client has a fourth. Each fault hits the current leader or its zone. The script prints the
+# The client has a fourth. Most faults hit the current leader or its zone. The script prints the
 # latencies during and after each fault, and fails if a root differs from the reference's.
 #
 #   unshare --net --mount benchmarks/zone_faults.sh OUTPUT_DIRECTORY FAULT...
@@ -12,6 +12,7 @@
 #   cut      the router drops what the zone sends and receives
 #   starve   two busy loops run on each of the leader's COORDINATOR_CORES
 #   both     the same for both coordinators
+#   stalls   one random shard after another pauses for 40 to 100 ms, with 150 ms in between
 #
 #   KIROA              the binary                                   target/release/kiroa
 #   CACHE              generated blocks                             OUTPUT_DIRECTORY/cache
@@ -75,6 +76,17 @@ change_rules() {
   [[ $2 != cut ]] || ip rule "$1" to "10.42.$3.2" blackhole
 }
 
+stall_shards() {
+  local pids pid
+  mapfile -t pids < <(grep -ho 'listening node=shard-.*' "$output_directory"/logs/* | grep -oP 'pid=\K\d+')
+  trap 'kill -CONT "${pids[@]}"; exit' TERM
+  while pid=${pids[RANDOM % ${#pids[@]}]} && kill -STOP "$pid"; do
+    sleep "0.0$((40 + RANDOM % 60))"
+    kill -CONT "$pid"
+    sleep 0.15
+  done
+}
+
 # Coordinator I is in zone I.
 inject_fault() {
   local leader loop_pids=()
@@ -90,6 +102,10 @@ inject_fault() {
       loop_pids+=($!)
     done
   done
+  if [[ $1 == stalls ]]; then
+    stall_shards &
+    loop_pids+=($!)
+  fi
   finish_phase "$1"
   echo "$(date -u +%T.%3N) end" >>"$output_directory/faults.txt"
   change_rules del "$1" "$leader"
