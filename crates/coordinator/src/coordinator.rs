@@ -459,12 +459,9 @@ impl Coordinator {
                     .record_reachability(self.now, id, is_reachable)
             }
             NodeId::State { .. } => {
-                self.replicas
-                    .record_reachability(self.now, peer, is_reachable);
+                self.replicas.record_reachability(peer, is_reachable);
                 if let Some(split) = &mut self.split {
-                    split
-                        .children_mut()
-                        .record_reachability(self.now, peer, is_reachable);
+                    split.children_mut().record_reachability(peer, is_reachable);
                 }
                 self.heartbeats.request_round(self.now);
             }

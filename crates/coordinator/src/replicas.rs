@@ -20,7 +20,7 @@ pub(crate) struct Replica {
     partition: u16,
     index: u16,
     status: Option<ReplicaStatus>,
-    unreachable_since: Option<Timestamp>,
+    is_reachable: bool,
     first_sequence: u64,
     promise_sequence: u64,
     responsive_at: Timestamp,
@@ -35,7 +35,7 @@ impl Replica {
             partition,
             index,
             status: None,
-            unreachable_since: None,
+            is_reachable: true,
             first_sequence: 0,
             promise_sequence: 0,
             responsive_at: Timestamp::ZERO,
@@ -65,12 +65,7 @@ impl Replica {
     }
 
     pub(crate) fn is_reachable(&self) -> bool {
-        self.unreachable_since.is_none()
-    }
-
-    /// Returns whether it has been unreachable for less than `duration`.
-    pub(crate) fn is_lost_within(&self, now: Timestamp, duration: Duration) -> bool {
-        (self.unreachable_since).is_some_and(|since| now < since + duration)
+        self.is_reachable
     }
 
     /// Returns the first heartbeat sequence issued after the current incarnation became known.
@@ -98,7 +93,7 @@ impl Replica {
     pub(crate) fn get_recent_status(&self, now: Timestamp) -> Option<&ReplicaStatus> {
         let max_age = TIMING.response_timeout + self.overload_margin;
         self.get_status_since(to_sequence(now.saturating_sub(max_age)))
-            .filter(|_| self.is_reachable())
+            .filter(|_| self.is_reachable)
     }
 
     /// Returns the status if the replica is verified and follows `epoch`. A commit counts only
@@ -327,9 +322,9 @@ impl Replicas {
         )
     }
 
-    pub(crate) fn record_reachability(&mut self, now: Timestamp, node: NodeId, is_reachable: bool) {
+    pub(crate) fn record_reachability(&mut self, node: NodeId, is_reachable: bool) {
         if let Some(replica) = self.find_replica(node) {
-            replica.unreachable_since = (!is_reachable).then_some(now);
+            replica.is_reachable = is_reachable;
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kiroa_protocol::{HeartbeatId, LEADER_LEASE, Message, Outbox, get_epoch_owner};
+use kiroa_protocol::{HeartbeatId, LEADER_LEASE, Message, Outbox, Timestamp, get_epoch_owner};
 use kiroa_types::NodeId;
 
 use super::Coordinator;
@@ -30,11 +30,12 @@ impl Coordinator {
         // An answer is missing if its round is at least half an interval old.
         let answered_since = self.now.saturating_sub(TIMING.heartbeat_interval * 3 / 2);
         let has_failed_since_census = |replica: &Replica| {
-            let has_answered = |time| replica.get_status_since(to_sequence(time)).is_some();
+            let has_answered = |time| has_answered_since(replica, time);
             has_answered(census_start) && !(replica.is_reachable() && has_answered(answered_since))
         };
         if !self.election.is_standby()
             || self.now < census_start + LEADER_LEASE
+            || self.is_leader_awaited()
             || !self.replicas.iter_members().any(has_failed_since_census)
         {
             return;
@@ -46,17 +47,37 @@ impl Coordinator {
         }
     }
 
-    /// Returns whether the leader has become silent together with a replica of every partition,
-    /// while most shards answer. The lease outlasts a pause of one process, which this is not.
-    pub(super) fn is_leader_zone_lost(&self) -> bool {
-        let (now, census) = (self.now, self.health.detector().get_census());
-        let has_lost_member = |partition: &Partition| {
-            (partition.members().iter()).any(|it| it.is_lost_within(now, LEADER_LEASE))
-        };
-        let margin = TIMING.answer_timeout + self.health.detector().compute_tolerance(now);
-        now < census.get_start_time() + LEADER_LEASE
-            && self.get_load().level != LoadLevel::Overloaded
-            && census.is_silent(now, get_epoch_owner(self.election.epoch()), margin)
-            && self.replicas.iter_partitions().all(has_lost_member)
+    /// Returns whether a recent census lacks the answer of the leader.
+    fn is_leader_awaited(&self) -> bool {
+        let leader = get_epoch_owner(self.election.epoch());
+        let wait = (self.health.detector().get_census()).measure_wait(self.now, leader);
+        wait.is_some_and(|it| it < TIMING.response_timeout)
     }
+
+    /// Returns whether the leader has become silent together with a replica of every partition, while
+    /// most shards and replicas answer. The lease outlasts a pause of one process, which this is not.
+    pub(super) fn is_leader_zone_lost(&self) -> bool {
+        let (now, detector) = (self.now, self.health.detector());
+        let census_start = detector.get_census().get_start_time();
+        let has_answered = |replica: &Replica| has_answered_since(replica, census_start);
+        let is_lost = |replica: &Replica| {
+            !has_answered(replica)
+                && has_answered_since(replica, census_start.saturating_sub(LEADER_LEASE))
+        };
+        let has_lost_minority =
+            |it: &Partition| it.has_majority(has_answered) && it.members().iter().any(is_lost);
+        let margin = TIMING.answer_timeout + detector.compute_tolerance(now);
+        self.is_leader_awaited()
+            && self.get_load().level != LoadLevel::Overloaded
+            && (detector.get_census()).is_silent(
+                now,
+                get_epoch_owner(self.election.epoch()),
+                margin,
+            )
+            && self.replicas.iter_partitions().all(has_lost_minority)
+    }
+}
+
+fn has_answered_since(replica: &Replica, time: Timestamp) -> bool {
+    replica.get_status_since(to_sequence(time)).is_some()
 }

@@ -69,6 +69,8 @@ struct Evidence {
     timers: Vec<Debouncer>,
     /// A starved leader is prompt in some rounds.
     slowness: LeakyBucket,
+    /// It needs no margin, because the silence of a zone is relative to the answers of the others.
+    zone_loss: Debouncer,
 }
 
 #[derive(Default)]
@@ -195,7 +197,6 @@ impl Lease {
         });
         let causes = [
             (is_reported, "a client has lost the leader"),
-            (leader.is_zone_lost, "the leader is lost with its zone"),
             (
                 evidence.epoch_count > MAX_FAILED_EPOCHS,
                 "the leader's epochs end without a commit",
@@ -214,6 +215,12 @@ impl Lease {
             false => margin.saturating_sub(LEADER_LEASE - TIMING.heartbeat_interval),
         };
         let mut due_cause = is_slow.then_some("the leader is slow");
+        if evidence
+            .zone_loss
+            .has_lasted(now, leader.is_zone_lost, delay)
+        {
+            due_cause = Some("the leader is lost with its zone");
+        }
         for (timer, (is_present, cause)) in evidence
             .timers
             .iter_mut()

@@ -163,6 +163,15 @@ fn leader_whose_zone_sends_nothing_is_replaced_before_its_lease_ends() {
     assert_eq!(count_takeovers(scenario), SEED_COUNT);
 }
 
+/// A standby whose timer was 100 ms late would otherwise wait for the lease and another 500 ms.
+#[test]
+fn one_pause_of_the_standby_hardly_delays_the_takeover_from_a_lost_zone() {
+    let pause = create_fault(1830..1970, STANDBY, FaultKind::Pause);
+    let mut scenario = build_paced_scenario(vec![pause, mute_zone(2100..5000, 0)]);
+    limit_latency(&mut scenario, 1000, 550);
+    assert_eq!(count_takeovers(scenario), SEED_COUNT);
+}
+
 #[test]
 fn leader_stays_when_the_zone_of_its_standby_or_a_third_one_is_lost_and_returns() {
     for (zone, duration_ms) in [(1, 120), (1, 200), (1, 1000), (2, 1000)] {
