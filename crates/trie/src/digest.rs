@@ -15,7 +15,7 @@ use crate::{
 /// fills its SIMD lanes only with inputs that are aligned to their size.
 const BUFFER_BYTES: usize = 64 << 10;
 /// Hashing this much takes several times as long as waking a thread.
-const MIN_SUBTREE_BYTES: usize = 2 * BUFFER_BYTES;
+const MIN_SUBTREE_BYTES: usize = 4 * BUFFER_BYTES;
 /// Each subtree skips the start of a stripe, which may hold all changes.
 const MAX_SUBTREE_COUNT: usize = 16;
 
@@ -92,11 +92,11 @@ mod tests {
         // With values of 31 bytes, records end exactly where a subtree does.
         for (change_count, stripe_count, lengths) in [
             (0, 1, 0..65),
-            (2048, 2, 31..32),
-            (2049, 32, 31..32),
             (4096, 2, 31..32),
-            (7000, 1, 0..65),
-            (14_000, 32, 8..9),
+            (4097, 32, 31..32),
+            (8192, 2, 31..32),
+            (14_000, 1, 0..65),
+            (30_000, 32, 8..9),
             (40_000, 5, 0..65),
         ] {
             let mut stripes = Vec::from_iter((0..stripe_count).map(|_| StripeChanges::default()));
