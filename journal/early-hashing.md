@@ -80,3 +80,28 @@ Other parts were profiled and left alone:
   rules has 8% of their samples. On separate machines its requests take 13 ms on its link; identities of 12 bytes would save 1.5 ms of that, and stay rejected.
 - **A slice** takes 0.9 µs a transaction after ordering on that Xeon, and no function has more than 0.1. Packing its output without a hash table would save about 1 ms, by estimate.
 - **At base load** the I/O threads take about 13 of 35 µs there, and no function has more than 7% of that. Their cost follows the [wakeups](wakeups.md).
+
+## Rounds
+
+With [prepared keys](prepared-keys.md) the job was nearly twice as fast, so I let it wait for all slices instead of three quarters. That was a wrong guess. On separate machines, in four of seven
+traced blocks one slice's early part came 10 to 18 ms after the others, shortly before or with the first remainders, so the job began too late.
+
+So there are now several rounds, which the table above had rejected:
+
+| round | starts when the store is idle and | reason |
+|---|---|---|
+| first | parts of three quarters of the slices have arrived | as before |
+| further | an eighth more have, and no remainder | The replica waits for the serial executor anyway. |
+| further | half as many parts as slices are new | The last remainder is often 3 to 5 ms after the others. |
+
+A round merges its lists into the resolved keys, and stages a further provisional sibling. The previous one is discarded only once the cursors have left it, because pruning takes the cursor
+of a removed version back to the oldest one. A round that the complete output overtakes builds no further stripe of its write set.
+
+Wall ms on four cores for 70,000 prepared changes, one run each:
+
+| lists of each round, of 16 | rounds | resolve and root after the last list |
+|---|---|---|
+| none | | 7.1 |
+| 8 | 4.3 | 5.1 |
+| 8, 3 | 3.9, 2.4 | 3.4 |
+| 8, 3, 3 | 4.0, about 2.6 each | 2.4 |
