@@ -32,7 +32,8 @@ alternating:
 | 256 KiB | 0.8, 0.7, 0.8 | 3.2, 3.4, 3.6 |
 
 Large frames are not followed by zeros. They would gain about 0.35 ms (four processes, 120 KiB: 1.2 ms
-against 0.8 to 0.9), but their sync runs beside hashing, which takes longer.
+against 0.8 to 0.9), but their sync runs beside hashing, which takes longer. That
+[no longer holds](prepared-keys.md#results), so a frame with only commits is now followed by zeros for the next block.
 
 ## Torn tail or damage
 

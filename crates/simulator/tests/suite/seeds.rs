@@ -29,7 +29,7 @@ const REQUIRED_COUNTERS: &str = "
     frame.data_path_blocked frame.duplicated frame.connection_stalled frame.lost frame.partitioned
     frame.reordered frame.repeated_late frame.stalled frame.tail_delayed
     node.attempt_retries node.catch_up_records node.catch_up_snapshots node.checkpoints
-    node.dependency_messages_sent node.fence_messages.duplicate node.fence_messages.early
+    node.dependency_messages_sent node.early_hashings node.fence_messages.duplicate node.fence_messages.early
     node.fence_messages.foreign node.fence_messages.stale.six_blocks_late node.link_route_switches node.link_relayed_messages
     node.prepared_keys node.prepared_slices node.stored_key_misses node.stored_reads
     node.read_hedges node.rejected_directives node.relocated_transactions
