@@ -101,7 +101,7 @@ impl SharedVerification {
         scope: &mut Scope<'_>,
     ) {
         // Half of the local chunks are verified before the first offer arrives.
-        let min_count = 2 * scope.environment.sharing.unshared_chunk_count;
+        let min_count = (2 * scope.environment.sharing.unshared_chunk_count).max(1);
         if scope.outbox.get_protocol_version() < 7
             || run.iter_unverified_chunks().count() < min_count
         {

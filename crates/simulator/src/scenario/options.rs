@@ -59,7 +59,7 @@ impl NodeOptions {
         if shard.verification_chunk_transactions == 2 {
             // Small slices then send their outputs in two parts, as large ones do.
             shard.min_early_update_count = 1;
-            shard.unshared_chunk_count = 1;
+            shard.unshared_chunk_count = 0;
         }
         shard.max_preloaded_bytes = random.choose_item(&[8 << 10, 256 << 20]);
         replica.retained_version_count = random.choose_item(&[0, 1, 4, 64]);
