@@ -6,4 +6,4 @@
   The log's end and a base's index are also read twice before they count as damaged.
 - **Rejected.** For a restore the answer stays damage: the object may have expired since its listing, and other bases must remain usable.
 - **Test.** `listed_index_that_is_not_found_is_no_damage_to_the_writer`, for the read that the log's end shares. No test has a server that lists an object and answers 404.
-- **Cost.** If the store never returns the log's end or a base's index, the operator must delete it. [Other objects](n-backup-keeps-unreadable-base.md) are replaced.
+- **Cost.** If the store never returns a base's index, the operator must delete it. [Other objects](n-backup-keeps-unreadable-base.md) are replaced.

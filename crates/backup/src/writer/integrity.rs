@@ -54,25 +54,47 @@ impl BackupWriter {
         result.inspect_err(|_| self.catalog = Catalog::default())
     }
 
-    /// Sets `log_end`. It quarantines the damaged objects at the end, whose blocks are then fetched again.
+    /// Sets `log_end`. It quarantines the damaged objects at the end and skips the unreadable ones,
+    /// whose blocks are then fetched again.
     fn find_log_end(&mut self) -> Result<()> {
         let find_last =
             |catalog: &Catalog| catalog.iter_readable_log().max_by_key(|it| it.last_height);
         while let Some(name) = find_last(&self.catalog) {
-            match separate_damage(self.store.read_listed_object::<LogIndex>(&name.to_string()))? {
-                Ok(batch) => {
+            let name_text = name.to_string();
+            let read_index =
+                || separate_damage(self.store.read_listed_object::<LogIndex>(&name_text));
+            let mut result = read_index();
+            if result.is_err() {
+                // This shows that the store answers other reads.
+                separate_damage(self.store.read_object::<Head>(Head::NAME))?.ok();
+                result = read_index();
+            }
+            match result {
+                Err(error) if self.store.find_failed_object(&error).is_some() => {
+                    self.mark_unreadable(&name_text, &error);
+                    continue;
+                }
+                Err(error) => return Err(error),
+                Ok(Ok(batch)) => {
                     batch
                         .body
                         .check_shape(&self.store, name, batch.chunks.len())?;
                     self.log_end = Some(batch.body.get_last_header().clone());
                     break;
                 }
-                Err(cause) => tracing::warn!(cause, "replacing the last object of the log"),
+                Ok(Err(cause)) => tracing::warn!(cause, "replacing the last object of the log"),
             }
-            self.store.quarantine_object(&name.to_string())?;
+            self.store.quarantine_object(&name_text)?;
             self.catalog.log.remove(&name);
         }
         Ok(())
+    }
+
+    /// Records that reading the object `name` fails with `error`. Returns whether that is new.
+    fn mark_unreadable(&mut self, name: &str, error: &BackupError) -> bool {
+        tracing::warn!(%error, "an object is unreadable; keeping it, but relying on others");
+        self.metrics.0.lock().error_count += 1;
+        self.catalog.unreadable_names.insert(name.to_owned())
     }
 
     /// Stops relying on the object that `error` reports as damaged or unreadable. Returns whether it
@@ -94,9 +116,7 @@ impl BackupWriter {
         let Err(error) = self.store.read_object::<()>(name) else {
             return Ok(false);
         };
-        tracing::warn!(%error, "an object is unreadable; keeping it, but relying on others");
-        self.metrics.0.lock().error_count += 1;
-        if self.catalog.unreadable_names.insert(name.to_owned()) {
+        if self.mark_unreadable(name, &error) {
             self.restart_from_catalog()?;
         }
         Ok(true)

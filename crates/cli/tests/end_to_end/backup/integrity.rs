@@ -208,6 +208,48 @@ fn backup_restores_its_latest_height_without_an_object_that_it_cannot_read() {
     }
 }
 
+/// Returns `command` with a fault that fails every read of the object `name` of the backup.
+fn inject_read_error(fixture: &Fixture, mut command: Command, name: &str) -> Command {
+    let path = get_location(fixture).join(name).canonicalize().unwrap();
+    let library = compile_library(fixture, "bad_sector");
+    command.envs([("LD_PRELOAD", library), ("UNREADABLE_PATH", path)]);
+    command
+}
+
+#[test]
+fn backup_starts_although_it_cannot_read_the_last_log_object() {
+    let (fixture, name) = (create_backup(), "log/000000000006-000000000007");
+    let location = get_location(&fixture);
+    back_up_prefix(&fixture, 7, "");
+    fixture.submit_prefix(8);
+    let backup = create_backup_command(&fixture, "--once");
+    run_successfully(&mut inject_read_error(&fixture, backup, name));
+    for height in [7, 8] {
+        let restore = create_restore_command(&location, &format!("--height {height}"));
+        assert_creates_height(inject_read_error(&fixture, restore, name), height);
+    }
+    // The object is readable again, and overlaps its replacement.
+    back_up_prefix(&fixture, 9, "");
+    for height in [3, 9] {
+        let restore = create_restore_command(&location, &format!("--height {height}"));
+        assert_creates_height(restore, height);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unreadable index of an earlier base stops the backup")]
+fn backup_continues_although_it_cannot_read_the_index_of_an_earlier_base() {
+    let fixture = create_backup();
+    back_up_prefix(&fixture, 7, "--base-interval 0s");
+    fixture.submit_prefix(8);
+    let backup = create_backup_command(&fixture, "--once");
+    let output = inject_read_error(&fixture, backup, "bases/000000000002").output();
+    assert!(
+        output.unwrap().status.success(),
+        "known issue: an unreadable index of an earlier base stops the backup"
+    );
+}
+
 #[test]
 fn incomplete_listing_deletes_no_object() {
     let fixture = create_backup();
