@@ -143,7 +143,7 @@ fn write_next_steps(
     if plan.get_min_tolerance() < target_tolerance {
         writeln!(
             output,
-            "Too few replicas remain for a tolerance of {target_tolerance}. Once the others run, restore it with `kiroa cluster --dir {directory} wait`. Until they run, a restart of the remaining ones can stop commits; `kiroa cluster set-replicas` gives them up."
+            "Too few replicas remain for a tolerance of {target_tolerance}. Once the others run, restore it with `kiroa cluster --dir {directory} wait`. Until they run, a restart of the remaining ones can stop commits; `kiroa cluster set-replicas`, with the hosts of the remaining ones as --hosts, gives the others up."
         )?;
     }
     let next_height = plan.header.version.height + 1;

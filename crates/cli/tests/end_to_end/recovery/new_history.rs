@@ -247,6 +247,34 @@ fn restarted_sole_survivor_continues_after_a_decrease_or_another_recovery() {
 }
 
 #[test]
+fn recovery_names_the_decrease_that_keeps_a_survivor_with_the_highest_index() {
+    let [lost_nodes @ .., survivor] = REPLICAS;
+    let subnet = rand::random_range(1..255);
+    let hosts = [1, 2, 3].map(|it| format!("127.{subnet}.0.{it}")).join(",");
+    let mut fixture = Fixture::start("dense", &format!("{REPLICATED} --hosts {hosts}"));
+    fixture.submit_prefix(4);
+    fixture.wait_for_logged_header(survivor, 4);
+    fixture.supervisor.kill_nodes(lost_nodes).unwrap();
+    let output = run_successfully(&mut fixture.create_command("recover --yes"));
+    let output = String::from_utf8_lossy(&output);
+    let advice = output.lines().find(|it| it.contains("set-replicas"));
+    assert!(advice.unwrap().contains("--hosts"), "{output}");
+    // With host bundles, the command returns before the nodes have loaded the new history.
+    wait_until("the nodes run the new history", || {
+        let output = fixture.create_command("status").output();
+        output.unwrap().status.success()
+    });
+    fixture.submit_prefix(6);
+    fixture.restart_without_nodes(&lost_nodes);
+    let host = &fixture.read_config().nodes[&survivor].host;
+    for command in [&format!("set-replicas 1 --hosts {host}"), "wait"] {
+        run_successfully(&mut fixture.create_command(&format!("cluster {command}")));
+    }
+    assert_eq!(fixture.read_config().list_state_nodes(), [survivor]);
+    fixture.submit_prefix(8);
+}
+
+#[test]
 fn repeated_recovery_writes_the_bundles_that_the_first_run_has_left_unchanged() {
     let host = format!("127.{}.0.1", rand::random_range(1..255));
     let fixture = Fixture::create("dense", &format!("{REPLICATED} --hosts {host}"));
