@@ -156,6 +156,11 @@ impl Commits {
         (self.block_count, self.transaction_count)
     }
 
+    /// Makes the next heartbeat round ask for the receipts from `version` on.
+    pub(crate) fn request_receipts(&mut self, version: StateVersion) {
+        self.receipt_requests.record_missing(version);
+    }
+
     /// Returns the version whose receipts the heartbeat round at `now` must ask for.
     pub(crate) fn take_receipt_request(&mut self, now: Timestamp) -> Option<StateVersion> {
         self.receipt_requests.take_due_request(now)

@@ -602,6 +602,10 @@ impl Election {
         }
         self.best_log_epochs = list_best_log_epochs(&logs);
         let committed = context.commits.history().committed().version;
+        // The previous leader got these receipts, and the adoption would wait a round to ask for them.
+        if let Some((session, _)) = prefix.first() {
+            context.commits.request_receipts(session.derive_version());
+        }
         let start = self.start_adoption(now, committed, prefix);
         Some(Vec::from_iter(
             ballots
