@@ -30,6 +30,14 @@ Only `threads.realtime_priority` or a higher `cpu.weight` changes that share, an
 - **The leader chooses the moment,** right after a commit, so that the election ends before the next block is due. It stays active until the successor's epoch deposes it, so a lost request costs nothing.
 - **The backoff** is for a leader whose own load makes it slow. Its successor would hand back.
 
+## Result
+
+On the production layout, on slower and busy hosts, with 8 busy loops on the leader's 4 cores: its job took 28 to 51 ms and the standby's 6.6 to 8.2 ms. It handed over 0.9 s after its first comparison,
+and the election took 37 ms. No block was late. The successor's first block took 206 ms, and the next 20 took 54 to 141 ms, as before the fault. That is one run.
+
+With two loops on each coordinator's only core, the leader stayed in one run of 4 s. On one machine whose other nodes were short of cores, so that blocks had a backlog, the leader was replaced
+in three of three runs, but never by this rule.
+
 ## Cost
 
 A large block or a slow plan is followed by one job of about 30 ns a transaction on each coordinator, at most twice in 300 ms. A starved leader runs eight, which delay
