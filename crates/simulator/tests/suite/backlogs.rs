@@ -174,6 +174,17 @@ fn backlog_on_slow_links_of_the_replicas_is_as_efficient_as_one_block_at_a_time(
     }
 }
 
+#[test]
+fn blocks_commit_if_each_replica_has_200_kilobits_a_second() {
+    let mut scenario = build_scenario(300, Duration::ZERO, FaultKind::LimitRate(200_000));
+    let phase = &mut scenario.phases[0];
+    (phase.duration, phase.latency_limit) = (Duration::ZERO, None);
+    phase.required_block_count = 6;
+    for window in [1, BACKLOG_WINDOW] {
+        measure_runs(&scenario, window, 2);
+    }
+}
+
 /// A client with a window of 40 small blocks and a short timeout, while `nodes` have the fault `kind`.
 fn build_resubmitting_scenario(nodes: NodeSet, kind: FaultKind) -> Scenario {
     let mut scenario = Scenario::new(0, build_topology(1, 3, 1, 1));
