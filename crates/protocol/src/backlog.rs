@@ -65,6 +65,14 @@ impl Backlogs {
         backlog.measure_outbound(now)
     }
 
+    /// Returns whether the link to `peer` holds only messages of blocks above `height`, or none. A
+    /// message of the block at `height` would precede those.
+    pub fn is_clear_up_to(&self, peer: NodeId, height: u64) -> bool {
+        self.0.get(&peer).is_none_or(|backlog| {
+            backlog.byte_count == 0 || backlog.height.is_some_and(|it| it > height)
+        })
+    }
+
     /// Returns whether the link to `peer` advances, and has yet to deliver a message of a block up to
     /// `height`.
     pub fn is_sending_block(&self, now: Timestamp, peer: NodeId, height: u64) -> bool {

@@ -62,15 +62,21 @@ pub(super) fn collect_evidence(
 }
 
 /// Lists for each shard of `attempt` the age of the oldest bulk message in transit between it and
-/// this node, or that it reported in poll `revision`.
+/// this node, or that it reported in poll `revision`. This node's messages count up to `max_height`.
 pub(super) fn measure_transfers(
     attempt: &Attempt,
     revision: u64,
+    max_height: u64,
     context: &PipelineContext<'_>,
 ) -> Vec<Option<Duration>> {
     let measure_shard = |shard| {
         let status = (context.health.get_status(shard)).filter(|it| it.revision >= revision);
-        let age = (context.outbox.backlogs()).measure_transfer(context.now, NodeId::Shard(shard));
+        let (backlogs, node) = (context.outbox.backlogs(), NodeId::Shard(shard));
+        let is_relevant =
+            |&age: &Duration| age == Duration::MAX || !backlogs.is_clear_up_to(node, max_height);
+        let age = backlogs
+            .measure_transfer(context.now, node)
+            .filter(is_relevant);
         age.max(status.and_then(|status| status.transfer_age))
     };
     attempt

@@ -339,13 +339,13 @@ impl Recovery {
         if watched.is_executed() && !is_output_missing(&watched.id(), context) {
             return Ok(false);
         }
-        let transfer_age = measure_transfers(attempt, revision, context)
+        let transfer_age = measure_transfers(attempt, revision, session.id().height, context)
             .into_iter()
             .max()
             .flatten();
         // On a full link, an answer arrives after the end of its poll.
         let min_revision = watch.replace_last_revision(revision).unwrap_or(revision);
-        let transfer_ages = measure_transfers(attempt, min_revision, context);
+        let transfer_ages = measure_transfers(attempt, min_revision, u64::MAX, context);
         let min_age = self.monitor.get_min_duration();
         let shard_count = repair.selection.shards.len();
         let queue_delay =

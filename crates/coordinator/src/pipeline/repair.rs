@@ -165,12 +165,8 @@ impl Repair<'_, '_> {
             for host in evidence.iter_hosts().filter(|host| host.awaits_run()) {
                 // A sender skips the runs that it is still uploading, and so does this node.
                 let is_in_transit = session.block().source != RunSource::Sender
-                    && self
-                        .context
-                        .outbox
-                        .backlogs()
-                        .count_bytes(NodeId::Shard(host.shard))
-                        > 0;
+                    && !(self.context.outbox.backlogs())
+                        .is_clear_up_to(NodeId::Shard(host.shard), session.id().height);
                 if !is_in_transit && attempt.admit_resupply((slice, host.shard)) {
                     self.placer.supply_run(
                         session.block(),
