@@ -178,6 +178,10 @@ impl Channel {
         self.connection == Connection::Bulk && self.congestion_window.is_full(self.payload_bytes)
     }
 
+    fn has_standing_queue(&self, now: Timestamp) -> bool {
+        self.congestion_window.has_standing_queue(now)
+    }
+
     /// Queues `message`, unless an equal bulk message has not yet passed the link.
     pub(super) fn queue_message(
         &mut self,
@@ -208,10 +212,13 @@ impl Channel {
     /// the queue again instead, unless it is obsolete.
     pub(super) fn filter_lost_payload(
         &mut self,
+        now: Timestamp,
         mut payload: Payload,
         counters: &mut LinkCounters,
     ) -> Option<Payload> {
-        let Some(message) = payload.message.take_if(|_| self.is_congested()) else {
+        let must_wait = self.is_congested()
+            || (payload.priority == Priority::Optional && self.has_standing_queue(now));
+        let Some(message) = payload.message.take_if(|_| must_wait) else {
             return Some(payload);
         };
         match payload.is_obsolete {
@@ -239,7 +246,8 @@ impl Channel {
         may_delay_acknowledgement: bool,
         counters: &mut LinkCounters,
     ) {
-        if let Some(cutoff) = now.checked_sub(MAX_OPTIONAL_AGE) {
+        let max_age = MAX_OPTIONAL_AGE * u32::from(!self.has_standing_queue(now));
+        if let Some(cutoff) = now.checked_sub(max_age) {
             counters.expired_messages += self.queue.expire_optional_messages(cutoff);
         }
         while self.payload_bytes < WINDOW_BYTES

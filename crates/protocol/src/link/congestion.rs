@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::channel::WINDOW_BYTES;
 use crate::Timestamp;
 
 /// The window holds what the link delivers in this time, in addition to its base delay.
@@ -20,6 +21,8 @@ pub(super) struct CongestionWindow {
     delivered_bytes: u64,
     /// What the link delivers in [`MAX_QUEUE_DELAY`], at the rate that the last payload saw.
     sample_bytes: usize,
+    /// After a late payload, its delay passes twice more before the link counts as drained.
+    drained_at: Timestamp,
 }
 
 impl Default for CongestionWindow {
@@ -31,6 +34,7 @@ impl Default for CongestionWindow {
             delivered_at: Timestamp::ZERO,
             delivered_bytes: 0,
             sample_bytes: usize::MAX,
+            drained_at: Timestamp::ZERO,
         }
     }
 }
@@ -39,6 +43,12 @@ impl CongestionWindow {
     /// Returns whether a further payload must wait behind `in_flight_bytes`. An idle link has room.
     pub(super) fn is_full(&self, in_flight_bytes: usize) -> bool {
         in_flight_bytes > self.byte_count
+    }
+
+    /// Returns whether the link is slow and has just been late. The base delay may then be a queue that
+    /// relayed frames share, which drains only if the optional messages stop.
+    pub(super) fn has_standing_queue(&self, now: Timestamp) -> bool {
+        self.byte_count < WINDOW_BYTES && now < self.drained_at
     }
 
     /// Returns an estimate of the time in which the link carries `byte_count` bytes.
@@ -71,6 +81,7 @@ impl CongestionWindow {
     ) {
         self.delivered_bytes += byte_count as u64;
         let elapsed = now.saturating_sub(sent_at);
+        self.drained_at = now + elapsed * 2 * u32::from(elapsed > MAX_QUEUE_DELAY);
         let pause = now.saturating_sub(std::mem::replace(&mut self.delivered_at, now));
         self.base_delay = self.base_delay.max(pause).min(elapsed);
         let max_delay = self.base_delay + MAX_QUEUE_DELAY;

@@ -341,7 +341,8 @@ impl Sender {
         payload.loss_count = payload.loss_count.saturating_add(1);
         if payload.loss_count <= MAX_LOSSES {
             let channel = &mut self.get_flow_mut(connection).channel;
-            if let Some(payload) = channel.filter_lost_payload(payload, &mut context.counters) {
+            if let Some(payload) = channel.filter_lost_payload(now, payload, &mut context.counters)
+            {
                 self.resend_payload(now, connection, route, payload, context);
             }
         } else if was_blocked || self.blocked.is_none() {

@@ -77,5 +77,8 @@ fn optional_messages_use_only_the_spare_rate_of_a_link() {
     run_for(&mut network, Duration::from_secs(3));
     assert_eq!(network.get_sender_metric("link_pending_bytes"), 0);
     assert_eq!(count_arrivals(&network, &create_run(109)), 1);
-    assert_eq!(count_arrivals(&network, &create_keys(0)), 1);
+    send_message(&mut network, create_keys(200));
+    run_for(&mut network, Duration::from_secs(1));
+    let counts = [0, 200].map(|index| count_arrivals(&network, &create_keys(index)));
+    assert_eq!(counts, [0, 1]);
 }
