@@ -73,11 +73,21 @@ impl Backlogs {
         })
     }
 
-    /// Returns whether the link to `peer` advances, and has yet to deliver a message of a block up to
-    /// `height`.
-    pub fn is_sending_block(&self, now: Timestamp, peer: NodeId, height: u64) -> bool {
+    /// Returns whether the link to `peer` has yet to deliver a message of a block up to `height`, and has
+    /// got that message or advanced within `timeout`.
+    pub fn is_sending_block(
+        &self,
+        now: Timestamp,
+        peer: NodeId,
+        height: u64,
+        timeout: Duration,
+    ) -> bool {
         self.0.get(&peer).is_some_and(|backlog| {
-            backlog.height.is_some_and(|it| it <= height) && backlog.measure_outbound(now).is_some()
+            let since = backlog
+                .delivered_at
+                .max(backlog.queued_at.unwrap_or_default());
+            backlog.height.is_some_and(|it| it <= height)
+                && now < since + backlog.transfer_time + timeout
         })
     }
 

@@ -77,7 +77,7 @@ impl Bottlenecks {
             ) => self.is_transferring(now),
             // Otherwise the host may have restarted, and no queue holds what it lacks.
             Some(SliceProgress::Unknown | SliceProgress::AwaitingRun) => {
-                is_receiving && self.is_transferring(now)
+                is_receiving && self.is_congested(now)
             }
             None | Some(SliceProgress::Computing) => false,
         }

@@ -355,11 +355,17 @@ impl Recovery {
         let mut slices = find_stragglers(&stragglers);
         let is_queued = |slice: &u16| {
             let (host, backlogs) = (&stragglers[slice].newest, context.outbox.backlogs());
-            let is_receiving =
-                backlogs.is_sending_block(now, NodeId::Shard(host.shard), session.id().height);
+            let is_receiving = backlogs.is_sending_block(
+                now,
+                NodeId::Shard(host.shard),
+                session.id().height,
+                TIMING.max_backoff / 2,
+            );
             self.bottlenecks.explains_delay(now, host, is_receiving)
         };
-        if slices.iter().all(is_queued) && self.bottlenecks.is_advancing(now) {
+        if slices.iter().all(is_queued)
+            && (!slices.is_empty() || self.bottlenecks.is_advancing(now))
+        {
             watch.record_progress(now);
             findings.has_long_queue |= now >= attempt.started_at() + TIMING.max_backoff / 2;
             return Ok(true);
