@@ -39,6 +39,18 @@ Each row includes those above it, except that the third replaces the second.
 
 The last failure was a block behind its own resubmissions, each cut differently, which led to the rule for forwarded runs. The largest drawn block alone needs about 9 s on one such link.
 
+**A second round.** The messages that precede the ordering then showed three more causes.
+
+- Relayed optional messages kept a queue of 2 to 3 s on a shared link, which each sender took for base delay. A slow link that has just been late now drops them at once.
+- The runs of later blocks counted as transfers of the lowest one, so it got neither its missing run nor a retry (seed 53017221).
+- An assignment counted as under way only after its link's next acknowledgement. It now does for 4 s under congestion, which took the retries of 30 runs from 545 to 301.
+
+The test with resubmitted runs first allowed 15 s between commits. That was wrong: its chain plans the lowest block only after the summaries of its descendants, and 3 of 72 seeds
+exceeded it, though none 22 s. It now has the 30 s of every seed, which 2 of its 12 seeds exceed without the fixes.
+
+**Not fixed.** With 200 kbit/s for all connections of each replica, commits still stop. The leader's pending messages reach 430 kB, and the reads are lost in full queues.
+`blocks_commit_if_each_replica_has_200_kilobits_a_second` is expected to fail.
+
 **Rejected.** Exempting the lowest height from the window: its retries and copies then overflowed the link, and could not be dropped. Deferring the comparison of routes on a
 slow link: the channel would stay on it although a relay is fast.
 

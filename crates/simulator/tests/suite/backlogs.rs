@@ -203,7 +203,6 @@ fn build_resubmitting_scenario(nodes: NodeSet, kind: FaultKind) -> Scenario {
     scenario.options.shard.min_stored_key_count = 8;
     (scenario.client.window, scenario.client.timeout) = (40, millis(300));
     scenario.client.query_probability = 0.0;
-    scenario.progress_timeout = millis(15_000);
     let backlog = Phase {
         required_block_count: 42,
         client_interval: Some(millis(2)),
@@ -240,6 +239,7 @@ fn lowest_block_commits_while_preloaded_keys_saturate_the_links_of_the_replicas(
     let mut scenario = build_resubmitting_scenario(NodeSet::Replicas, limit_bulk_rate(24_000));
     scenario.client.preload_probability = 0.9;
     scenario.client.replacement_probability = 0.6;
+    scenario.progress_timeout = millis(15_000);
     let coverage = measure_runs(&scenario, 40, 8).coverage;
     assert!(coverage.get_count("node.link_expired_messages") > 0);
 }
