@@ -24,6 +24,8 @@ the batch. What remains after ordering is one round trip with the lookups, besid
 link. By estimate the planner's path would go from 11 to 3 ms, but the reads take about 7, so the gain is 4 ms. It needs
 a seed that outlives chains, a cache with a miss path, and the fee keys' classes, which only a shard can derive.
 
+Both were built later: see [summaries](summaries-before-ordering.md) and [values](values-before-ordering.md) before ordering.
+
 ## Details that matter
 
 - A prepared slice and an unprepared backup must send the same bytes. A placeholder is replaced in place, so keys keep
