@@ -71,7 +71,7 @@ verified. Each cell has three runs of `benchmarks/one_machine.py`, in ms. The fi
 
 The plan came after 14 to 15 ms for the first row, and now within 0.5. Unpaced preloaded blocks of 100,000 gave 1.20, 1.13 and 1.34 million transactions a second before, and 1.24, 1.33 and 1.20 after.
 
-A large block has 9% more messages, and the leader uses up to 0.1 µs more for a transaction. `skewed` sends the same bytes, and `uniform` 5% more; I suspect outputs whose wait for a confirmation expired on the
+A large block has 9 to 12% more messages, and the leader uses up to 0.1 µs more for a transaction. `skewed` sends the same bytes, and `uniform` 5% more; I suspect outputs whose wait for a confirmation expired on the
 shared cores, but did not confirm that. Whole blocks and the workloads `chain` and `hot-accounts` were not measured.
 
 On 31 machines the programs then reached half of the shards 1.5 ms after the manifest and the last one after 3.2, against 12.7 and 14.2 on faster machines before. That build had other changes too.
