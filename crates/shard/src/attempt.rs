@@ -162,6 +162,7 @@ impl Scope<'_> {
         let is_paged = read
             .iter_nodes()
             .any(|it| environment.key_subscribers.contains(&it));
+        read.is_paged = is_paged;
         let is_duplicated = is_parent_committed && !is_paged;
         let readers =
             read.start_initial_requests(self.now, &environment.unreachable, is_duplicated);

@@ -12,9 +12,9 @@ use crate::ShardOptions;
 
 /// The hedge delay is this multiple of the smoothed read latency.
 const LATENCY_MULTIPLE: u32 = 4;
-/// Nor is it shorter than this multiple of the latency of the read's own partition. If all of its
-/// disks are slow, it would otherwise get the hedges that the other partitions' reads have earned.
-const PARTITION_LATENCY_MULTIPLE: u32 = 2;
+/// The same for a paged partition. Its disks serve a block's reads in turn, so by twice their mean
+/// latency the other replicas are idle. See `journal/paged-latency.md`.
+const PAGED_LATENCY_MULTIPLE: u32 = 2;
 /// Multiplies the delay before a replica is asked again. The link layer already resends late
 /// frames, so this helps only if the replica refused or restarted.
 const REPEAT_MULTIPLE: u32 = 4;
@@ -75,24 +75,25 @@ impl HedgePolicy {
     fn record_latency(&mut self, partition: u16, latency: Duration) {
         let latency = latency.min(self.max_delay);
         self.smoothed_latency = (self.smoothed_latency * 15 + latency) / 16;
-        let smoothed = self.partition_latencies.entry(partition);
-        let smoothed = smoothed.or_insert(self.smoothed_latency);
-        *smoothed = (*smoothed * 7 + latency) / 8;
+        let smoothed = self.partition_latencies.entry(partition).or_insert(latency);
+        *smoothed = (*smoothed * 3 + latency) / 4;
     }
 
-    /// Returns the delay before a read of `partition` is hedged, times `multiple`.
-    fn get_partition_delay(&self, partition: u16, multiple: u32) -> Duration {
-        let latency = self.partition_latencies.get(&partition).copied();
-        let delay = latency.unwrap_or_default() * PARTITION_LATENCY_MULTIPLE;
-        (delay.saturating_mul(multiple).min(self.max_delay)).max(self.get_delay(multiple))
+    fn bound_delay(&self, delay: Duration, multiple: u32) -> Duration {
+        (delay.max(self.min_delay).saturating_mul(multiple)).min(self.max_delay)
     }
 
     /// Returns the delay before backoff.
     pub(crate) fn get_delay(&self, multiple: u32) -> Duration {
-        (self.smoothed_latency * LATENCY_MULTIPLE)
-            .max(self.min_delay)
-            .saturating_mul(multiple)
-            .min(self.max_delay)
+        self.bound_delay(self.smoothed_latency * LATENCY_MULTIPLE, multiple)
+    }
+
+    /// As [`Self::get_delay`], for the paged `partition`. Its own latency counts too: if all of its
+    /// disks are slow, it would otherwise get the hedges that the other partitions' reads have earned.
+    fn get_paged_delay(&self, partition: u16, multiple: u32) -> Duration {
+        let latency = self.partition_latencies.get(&partition).copied();
+        let latency = latency.unwrap_or_default().max(self.smoothed_latency);
+        self.bound_delay(latency * PAGED_LATENCY_MULTIPLE, multiple)
     }
 }
 
@@ -100,6 +101,8 @@ impl HedgePolicy {
 pub(crate) struct PartitionRead {
     partition: u16,
     pub(crate) keys: KeyList,
+    /// Whether one of the partition's replicas has its records on disk.
+    pub(crate) is_paged: bool,
     /// The keys that the slice only credits, if a paged replica gets them with each request.
     pub(crate) credited_keys: Option<KeyList>,
     /// The partition's replicas, in order of preference.
@@ -140,6 +143,7 @@ impl PartitionRead {
             partition,
             values: keys.is_empty().then(ValueList::default),
             keys,
+            is_paged: false,
             credited_keys: None,
             replicas,
             requests: Vec::new(),
@@ -345,10 +349,11 @@ impl PartitionRead {
             }
             multiple *= REPEAT_MULTIPLE;
         }
-        Some(
-            self.deferred_until
-                .max(waiting_since + policy.get_partition_delay(self.partition, multiple)),
-        )
+        let delay = match self.is_paged {
+            true => policy.get_paged_delay(self.partition, multiple),
+            false => policy.get_delay(multiple),
+        };
+        Some(self.deferred_until.max(waiting_since + delay))
     }
 }
 
@@ -407,7 +412,7 @@ mod tests {
     }
 
     #[test]
-    fn reads_of_a_partition_that_is_always_slow_are_not_hedged_at_their_usual_latency() {
+    fn paged_read_is_hedged_early_unless_its_partition_is_always_slow() {
         let mut policy = HedgePolicy::new(&ShardOptions::default());
         let latencies =
             Vec::from_iter([15; 15].into_iter().chain([170]).map(Duration::from_millis));
@@ -421,11 +426,12 @@ mod tests {
         let [fast_delay, slow_delay] = [0, 15].map(|partition| {
             let keys = KeyList::from_keys(&[Hash::ZERO]);
             let mut read = PartitionRead::new(partition, keys, &members, &[], 0);
+            read.is_paged = true;
             read.start_timer(Timestamp::ZERO);
             read.start_initial_requests(Timestamp::ZERO, &BTreeSet::new(), false);
             read.get_deadline(&policy).unwrap()
         });
-        assert!(fast_delay < latencies[15] && latencies[15] < slow_delay);
+        assert!(fast_delay < latencies[15] / 2 && latencies[15] < slow_delay);
     }
 
     #[test]
