@@ -3,7 +3,7 @@
 **Question.** Why did base load take 260 ms with 16 partitions, when one partition alone took 110? Only 48 separate disks can answer that.
 
 16 partitions of 3 replicas and 16 shards on two cores, 2 coordinators on four, a round trip of 3 ms, CUBIC, and 1% of messages 2 s late. Every final root was verified.
-[The manual](../docs/scale.md#5-billion-keys) has the results, and [cold-keys.md](cold-keys.md) the changes.
+[The manual](../docs/scale.md#5-billion-keys) has the results, [cold-keys.md](cold-keys.md) the changes, and [paged-latency.md](paged-latency.md) the later ones.
 
 ## Base load on uneven disks
 
