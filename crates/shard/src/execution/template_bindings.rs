@@ -1,6 +1,6 @@
 //! The cells that the serial executor finds for templates before their chain starts.
 //!
-//! Only an identity that two templates have gets a cell. The others are four fifths of all, and are
+//! Only an identity that two templates have gets a cell. The others are the majority, and are
 //! rarely shared, so the cells of the block stay dense.
 
 use std::{collections::BTreeMap, iter::zip};

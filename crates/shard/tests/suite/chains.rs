@@ -1,7 +1,10 @@
 //! Chains equal sequential execution after every block (P1), although their blocks prefetch below
 //! their base (P2), and malformed messages give an error or a result, never a panic (P5).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use kiroa_ledger::Ledger;
@@ -9,7 +12,7 @@ use kiroa_planner::{ChainPlanner, FINGERPRINT_BITS};
 use kiroa_protocol::OutputPart;
 use kiroa_reference::Reference;
 use kiroa_shard::{ExecutionError, ExecutorInput, SerialExecutor};
-use kiroa_types::{Block, Runtime};
+use kiroa_types::{AccessSets, Block, Runtime};
 use kiroa_workload::{Workload, WorkloadConfig, WorkloadKind};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -293,6 +296,24 @@ fn p4_short_requests_match_the_reference_and_have_the_replies_of_full_ones() {
             "{kind}"
         );
     }
+}
+
+/// Each of these 4,000 transactions has over 20 keys.
+#[test]
+fn template_with_more_than_65_536_keys_has_the_reply_of_a_full_request() {
+    let config = WorkloadConfig::new(WorkloadKind::Outputs20, 1, 400_000, 4000);
+    let mut workload = Workload::new(config).unwrap();
+    let reference = Reference::new(Arc::new(Ledger), &**workload.genesis());
+    let blocks = Vec::from_iter((0..2).map(|_| (workload.generate_block().unwrap(), 0, 1)));
+    let (mut sets, block) = (AccessSets::default(), &blocks[1].0);
+    let transactions = Vec::from_iter(block.iter_transactions());
+    Ledger.declare_accesses(block.context(), &transactions, &mut sets);
+    assert!(BTreeSet::from_iter(sets.accesses.iter().map(|it| it.key)).len() > 1 << 16);
+    let create_chain = || {
+        let chain = Chain::new(Arc::new(Ledger), reference.clone(), 1, 30);
+        (chain, blocks.clone())
+    };
+    assert!(compare_request_forms(create_chain, 1.0));
 }
 
 #[test]
