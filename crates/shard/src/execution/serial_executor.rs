@@ -264,7 +264,8 @@ impl SerialExecutor {
         })
     }
 
-    /// Gives `request` its private cells, and applies its remaining datums. Returns its items.
+    /// Gives `request` its private cells and a last one that stays absent, and applies its remaining
+    /// datums. Returns its items.
     fn load_cells(&mut self, request: &mut BoundRequest) -> Option<Bytes> {
         let [observed_count, _, private_count, credited_count] = request.cell_counts;
         let (cells, mut rest) = (&mut self.cells, &request.rest[..]);
@@ -277,7 +278,7 @@ impl SerialExecutor {
         }
         let start = cells.count_cells();
         let end = start + private_count + credited_count;
-        cells.extend_to_count(end);
+        cells.extend_to_count(end + 1);
         request.cell_indexes.extend(start as u32..end as u32);
         for cell in start..start + private_count {
             let value = Prefetched::take(&mut rest)?;
@@ -297,8 +298,7 @@ impl SerialExecutor {
         let items = self.load_cells(&mut request)?;
         let (cells, context) = (&mut self.cells, &block.context);
         let mut statuses = Vec::with_capacity(request.cell_indexes.len());
-        let absent_cell = cells.count_cells();
-        cells.extend_to_count(absent_cell + 1);
+        let absent_cell = cells.count_cells() - 1;
         let visit_item = core::convert::identity(
             #[inline(always)]
             |item: Item<'_>| match item {
