@@ -51,11 +51,11 @@ One-machine figures are from six cores that ran nothing else, beside 26 overload
 | Prefetches of segments, files and overlays; vectors of the right size | a flat profile of misses, and 10% in the allocator | 223 to 194 µs, and 12 to 10 ms from the outputs to the root, in one pair of runs |
 | A slice goes to the replica that would finish it first | Proportional rounding gave a slow replica one slice too many in many blocks, and a block waits for the worst of 16 partitions. | Computed: the last read ends after 14 instead of 20 slice times with rates of 10, 1 and 1, and after 7 instead of 9 with 3, 3 and 1. A backlog of 16-slice blocks can lose 12% of the disks' rate. |
 | The credited keys travel with the read | They had their own message, job and two messages of buckets, and a hedge lacked them. | With the previous change, 355 to 292 messages a block, 208 and 200 to 191 and 200 µs, and p50 83 and 96 to 79 and 82 ms |
-| A replica subscribes once it has a leader | Each shard's first block read two replicas, and each replica read the credited keys. On three slow disks, a run began with a backlog of 14 blocks. | not measured |
+| A replica subscribes once it has a leader | Each shard's first block read two replicas, and each replica read the credited keys. On three slow disks, a run began with a backlog of 14 blocks. | With the next change, and on a less busy machine, that backlog lasted 4 blocks |
 | A paged read is hedged after twice its partition's usual latency | The delay was four times the mean of all partitions. That was late for a stalled replica, and by calculation early enough to repeat half the reads of a partition with three slow disks. | Half the base load, one disk stalled for 300 ms in every 2.5 s: the slowest block took 100 ms instead of 161, in one pair of runs |
 
 With disks of 10,000 reads a second (`benchmarks/slow_reads.c`), before the last two changes, 80 base blocks had a p50 of 140, 173 and 272 ms with one, two and three slow
-disks. None left a lasting backlog. With three, the reads alone take 200 of the 300 ms.
+disks. None left a lasting backlog. With three, the reads alone take 200 of the 300 ms. With all changes and three slow disks, 200 blocks had a p50 of 241 and a p99 of 293 ms, and their root was verified.
 
 ## Not built
 
