@@ -83,10 +83,17 @@ impl Placer {
         let executor = self.select_executor(selection, options);
         // Signatures are most of a slice's work only if its transactions are cheap, and blocks that
         // overlap need all shards.
-        let capacities = match executor.is_some() && backlog <= 1 {
+        let mut capacities = match executor.is_some() && backlog <= 1 {
             true => self.capacity_estimator.update_capacities(&selection.shards),
             false => Vec::new(),
         };
+        // A slice would take the cores that receive and execute the other slices' requests. Senders
+        // leave out a shard of half the capacity if the others suffice.
+        for (shard, capacity) in &mut capacities {
+            if Some(*shard) == executor && shard_count > MIN_SHARDS_FOR_DEDICATED_EXECUTOR {
+                *capacity = capacity.div_ceil(2);
+            }
+        }
         let (slice_count, idle_shard) = match executor {
             None => (shard_count, None),
             Some(_) if backlog < MIN_BACKLOG_BLOCKS => (MAX_COMPACT_SLICES, None),
