@@ -4,3 +4,8 @@
 
 Why does a preloaded peak block need 55 to 60 ms from its plan to its last output on the production layout, when earlier runs needed 30, and why does its
 result take 16 to 22 ms? One machine has no links, and its nodes share cores, so it cannot tell. The smallest cluster with those links is the production layout.
+
+## Second question
+
+What do the summaries, values and templates before the ordering, the prepared keys and the placement by stolen time gain with real links, and what
+remains? Does the leader hand over in time when it is busy or its zone is lost?
