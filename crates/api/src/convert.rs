@@ -276,6 +276,7 @@ define_conversions!(
         max_run_bytes: placement.max_run_bytes,
         min_slice_transactions: placement.min_slice_transactions,
         capacities: placement.capacities.into_iter().map(Into::into).collect(),
+        max_preloaded_transactions: placement.max_preloaded_transactions,
         requested_runs: (placement.requested_runs.into_iter().map(Into::into)).collect(),
     },
     |message| Self {
@@ -286,6 +287,7 @@ define_conversions!(
         max_run_bytes: message.max_run_bytes,
         min_slice_transactions: message.min_slice_transactions,
         capacities: parse_all(message.capacities)?,
+        max_preloaded_transactions: message.max_preloaded_transactions,
         requested_runs: parse_all(message.requested_runs)?,
     }
 );

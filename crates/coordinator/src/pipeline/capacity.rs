@@ -15,6 +15,8 @@ const AGING_WEIGHT: f64 = 1.0 / 64.0;
 const MAX_RATIO: f64 = 3.0;
 /// A slice's access sets, summary, plan and program take about this many round trips.
 const PLANNING_ROUND_TRIPS: f64 = 2.0;
+/// A shard takes over the preloaded batches of slower ones only if it verifies all in this time.
+const MAX_PRELOADED_TIME: Duration = Duration::from_millis(150);
 /// The serial executor moves if its shard needs this multiple of the median time. A move costs the
 /// next block the first touch of the executor's memory.
 const MAX_EXECUTOR_RATIO: f64 = 1.25;
@@ -50,6 +52,11 @@ fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
 impl CapacityEstimator {
     fn find_median_time(&self) -> Option<f64> {
         find_median(self.estimates.values().map(|it| it.aged_time))
+    }
+
+    /// Returns the transactions that the median shard verifies in [`MAX_PRELOADED_TIME`].
+    pub(super) fn count_preloaded_transactions(&self) -> u32 {
+        (self.find_median_time()).map_or(0, |time| (MAX_PRELOADED_TIME.as_secs_f64() / time) as u32)
     }
 
     pub(super) fn record_stolen_time(&mut self, shard: u16, percent: u16) {
@@ -162,6 +169,16 @@ mod tests {
             record_times(&mut estimator, &[1, 2, 3, 60]),
             [6000, 3000, 2000, 1000]
         );
+    }
+
+    #[test]
+    fn bound_on_preloaded_transactions_follows_the_median_speed() {
+        assert_eq!(
+            CapacityEstimator::default().count_preloaded_transactions(),
+            0
+        );
+        let count = create_estimator(&[1, 3, 4, 9]).count_preloaded_transactions();
+        assert!((49_990..=50_010).contains(&count), "{count}");
     }
 
     #[test]

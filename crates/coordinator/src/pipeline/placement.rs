@@ -110,6 +110,10 @@ impl Placer {
             slice_count: slice_count.min(shard_count).max(1) as u16,
             max_run_bytes: options.max_run_bytes as u32,
             min_slice_transactions: options.min_slice_transactions as u32,
+            max_preloaded_transactions: match capacities.is_empty() {
+                true => 0,
+                false => self.capacity_estimator.count_preloaded_transactions(),
+            },
             capacities,
             requested_runs,
         };

@@ -9,9 +9,6 @@ use kiroa_types::{Block, Hash, Run, RunCutter, limits::MAX_SLICES};
 const MIN_SHARD_COUNT: usize = 8;
 /// A shard below this share of the median capacity is slow.
 const MIN_RELATIVE_CAPACITY: f64 = 7.0 / 8.0;
-/// A shard takes over the batches of slow ones up to this multiple of the median capacity. That is
-/// about 100 ms of verification, which must end before the block is ordered.
-const MAX_PRELOADED_CAPACITIES: usize = 16;
 
 /// What the active coordinator asks of the senders of runs. Each replaces all earlier ones, and all
 /// senders get the same.
@@ -32,6 +29,9 @@ pub struct Placement {
     /// Some shards of `weights`, each with the transactions that it verifies while a block is
     /// planned. It is empty under a backlog. See [`Self::distribute_block`].
     pub capacities: Vec<(u16, u32)>,
+    /// A shard takes over the preloaded batches of slower ones only up to this many transactions of a
+    /// block, which it must verify before the block is ordered. It is 0 without `capacities`.
+    pub max_preloaded_transactions: u32,
     /// The runs that shards lack.
     pub requested_runs: Vec<RunRequest>,
 }
@@ -97,7 +97,7 @@ impl Placement {
             true => batch_count.div_ceil(max_batch_count).max(MIN_SHARD_COUNT),
             false => fast_count,
         };
-        (shard_count < ranked.len() && max_share <= median as usize * MAX_PRELOADED_CAPACITIES)
+        (shard_count < ranked.len() && max_share <= self.max_preloaded_transactions as usize)
             .then(|| ranked[..shard_count].iter().map(|it| it.0).collect())
     }
 
@@ -172,6 +172,7 @@ mod tests {
             slice_count: capacities.len() as u16,
             max_run_bytes: 1000,
             min_slice_transactions: 10,
+            max_preloaded_transactions: 1600,
             capacities: (0..).zip(capacities.iter().copied()).collect(),
             ..Placement::default()
         }
@@ -211,6 +212,22 @@ mod tests {
         assert_eq!(select(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 99], 1), None);
         let equal = create_placement(&[100; 11]);
         assert_eq!(equal.select_batch_shards(&shards, 11, 11), None);
+    }
+
+    #[test]
+    fn batches_use_the_fewest_shards_that_hold_no_more_each() {
+        let mut capacities = [100; 16];
+        capacities[3] = 50;
+        let (placement, shards) = (create_placement(&capacities), Vec::from_iter(0..16));
+        let count_shards = |count| {
+            placement
+                .select_batch_shards(&shards, count, count)
+                .unwrap()
+        };
+        assert_eq!(
+            [15, 16, 20, 33].map(|it| count_shards(it).len()),
+            [15, 8, 10, 11]
+        );
     }
 
     #[test]
