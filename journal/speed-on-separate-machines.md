@@ -9,3 +9,7 @@ result take 16 to 22 ms? One machine has no links, and its nodes share cores, so
 
 What do the summaries, values and templates before the ordering, the prepared keys and the placement by stolen time gain with real links, and what
 remains? Does the leader hand over in time when it is busy or its zone is lost?
+
+## Third question
+
+The second set of machines was too noisy to rank the placements. Does a serial executor without a batch pay, and do two batches on each of eight shards?
