@@ -7,3 +7,11 @@
 - **Fix.** The first heartbeat of an adoption asks for the receipts of its prefix.
 - **Result.** In that seed the leader is active after 4 ms.
 - **Cost.** None.
+
+## The standby's rounds
+
+That seed still missed its limit. A standby judges the leader only when an input arrives, and its inputs are its rounds, 50 ms apart. So it acted up to 50 ms after the timeout for a slow leader
+had passed. While the leader is slow, its rounds are now 20 ms apart, and the seed passes.
+
+Before that change, 3 of 2,400 seeds of the scenario failed, so its 500 can still meet one after any change of the messages. In seed 569 no standby took over. Pacing the leader's updates by its lag, and a shorter timeout,
+each left 1 failure in 720 seeds instead of 2. Neither was kept: the first delays blocks on hosts that steal time, and the second deposes more healthy leaders.

@@ -150,6 +150,11 @@ impl Lease {
         self.client_report = Some((epoch, now));
     }
 
+    /// Returns whether the leader was slow at the last call of [`Self::find_takeover_cause`].
+    pub(super) fn is_leader_slow(&self) -> bool {
+        self.evidence.slowness.last.1
+    }
+
     pub(super) fn record_handover_request(&mut self, now: Timestamp, epoch: u64) {
         self.handover_request = Some((epoch, now));
     }

@@ -479,6 +479,12 @@ impl Election {
         let cause = self
             .lease
             .find_takeover_cause(now, context.margin, context.latency, &leader);
+        // A standby acts only in its rounds, and would otherwise miss the timeout by up to one.
+        if self.lease.is_leader_slow() {
+            context
+                .heartbeats
+                .schedule_round(now + TIMING.answer_timeout);
+        }
         let cause = cause.or(is_own_epoch.then_some("this coordinator led the last epoch"));
         let has_quorum = |partition: &Partition| {
             let quorum = partition.find_quorum(|replica| replica.get_recent_status(now));
