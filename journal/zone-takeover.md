@@ -46,7 +46,8 @@ The second build has the first two changes in their first form, which still wait
 | with the changes | 354 (1), 362 (1), 447 (1), 476 (2), 576 (2), 609 (2) |
 
 That form took 692 ms on the production layout with very busy hosts, and 9 blocks were late, 8 in the 6 s of the fault and one after it. The shards were known as silent 143 ms before the election,
-because one link reported its replica late; the committed form does not wait for that. It was not measured with real processes at peak load. In the slow blocks that were read, one of a
+because one link reported its replica late; the committed form does not wait for that. It was not measured at peak load. With blocks of 6,000 on 6 cores, four elections began 109 to 136 ms
+after the fault, and the slowest blocks took 131 to 226 ms. In the slow peak blocks that were read, one of a
 partition's two remaining replicas ran on a host that stole its time.
 
 ## What remains
