@@ -13,3 +13,8 @@ remains? Does the leader hand over in time when it is busy or its zone is lost?
 ## Third question
 
 The second set of machines was too noisy to rank the placements. Does a serial executor without a batch pay, and do two batches on each of eight shards?
+
+## Fourth question
+
+What are the final figures of every target load against `71430b70`, and what does each change gain by itself? That takes two production layouts, so that the
+runs fit into half an hour, and the 48 disks of 5 billion keys.

@@ -14,7 +14,7 @@
 #
 #   hosts.sh signal SIGNAL                       send KILL, STOP or CONT to the nodes
 #   hosts.sh flap SECONDS                        pause the nodes for 0.4 s of every second
-#   hosts.sh starve SECONDS                      run eight busy loops on each core
+#   hosts.sh starve SECONDS                      run LOOPS_PER_CORE busy loops, or 8, on each core
 #   hosts.sh restart [UP FLAG...]                start the nodes again on their disks
 #   hosts.sh empty-disk
 #   hosts.sh save-disk DIRECTORY
@@ -115,7 +115,7 @@ flap_nodes() {
 }
 
 starve_nodes() {
-  for _ in $(seq $((8 * $(nproc)))); do
+  for _ in $(seq $((${LOOPS_PER_CORE:-8} * $(nproc)))); do
     setsid timeout "$1" sh -c 'while :; do :; done' &
   done
   wait
