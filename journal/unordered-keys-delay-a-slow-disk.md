@@ -14,3 +14,6 @@
 **Rejected.** Keeping the model, and holding the jobs back in the replica: that repeats the pool's order in the state machine, and leaves the disk's threads idle before a block.
 
 **Tests.** `unordered_batches_leave_room_for_the_jobs_of_ordered_blocks`, and the backlog phase of the seeds.
+
+**The same on a shard.** In the backlog phase of seed 53003514, a shard with busy cores had over 4,096 pending jobs. Each forecast and each height repeated the summaries and records of up to
+256 preloaded batches, behind the live blocks. At most 1,024 such jobs are now pending, and a further batch waits for a later pass. `forecasts_start_a_bounded_number_of_jobs` tests it.

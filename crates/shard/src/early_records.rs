@@ -41,17 +41,17 @@ impl EarlyRecords {
     }
 
     /// Starts to derive the records at `height`, once the batch is verified. `runtime` must have
-    /// records that depend only on the height.
+    /// records that depend only on the height. Returns whether a job has started.
     pub(crate) fn start_job(
         &mut self,
         runtime: &Arc<dyn Runtime>,
         (run_digest, height): (Hash, u64),
         outbox: &mut Outbox<Shard>,
-    ) {
+    ) -> bool {
         let is_due = self.height != Some(height) && self.job_count < MAX_POINT_COUNT;
         let run = self.run.upgrade().filter(|_| is_due);
         let Some(verdicts) = run.and_then(|run| run.collect_verdicts()) else {
-            return;
+            return false;
         };
         (self.height, self.records) = (Some(height), None);
         self.job_count += 1;
@@ -74,6 +74,7 @@ impl EarlyRecords {
                 records,
             }))
         });
+        true
     }
 
     pub(crate) fn handle_completion(&mut self, completion: RecordsCompletion) {

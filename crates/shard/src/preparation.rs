@@ -90,12 +90,17 @@ pub(crate) struct Preparations {
     unsent: BTreeSet<Hash>,
     /// Whether a batch may have something to send.
     is_pass_due: bool,
+    /// The pending jobs of summaries and records.
+    job_count: usize,
     partitioning: Partitioning,
     min_stored_key_count: usize,
 }
 
 /// The most preparations whose keys wait for an idle moment.
 const MAX_UNSENT_COUNT: usize = 1 << 10;
+/// Bound on the pending jobs of summaries and records. Each seed and height repeats them, and on busy
+/// cores they would accumulate. A batch beyond it waits for a later pass.
+const MAX_JOB_COUNT: usize = 4 * MAX_SLICES;
 
 fn prepare_batch(
     runtime: &dyn Runtime,
@@ -137,6 +142,7 @@ impl Preparations {
             cache: DigestCache::new(options.max_preloaded_bytes.saturating_mul(2)),
             unsent: BTreeSet::new(),
             is_pass_due: false,
+            job_count: 0,
             partitioning,
             min_stored_key_count: options.min_stored_key_count,
         }
@@ -255,9 +261,10 @@ impl Preparations {
             let Some(Preparation::Finished(batch)) = self.cache.get_mut(&run_digest) else {
                 continue;
             };
-            if batch.summary_seed.replace(seed) == Some(seed) {
+            if self.job_count >= MAX_JOB_COUNT || batch.summary_seed.replace(seed) == Some(seed) {
                 continue;
             }
+            self.job_count += 1;
             let declaration = Arc::downgrade(&batch.declaration);
             let (transaction_count, is_whole_batch, run_bytes) = (
                 batch.transaction_count,
@@ -291,6 +298,7 @@ impl Preparations {
         environment: &Environment,
         outbox: &mut Outbox<Shard>,
     ) {
+        self.job_count -= 1;
         if let Some(((message, classes), forecast)) = batch.map(|it| *it).zip(environment.forecast)
             && message.seed == forecast.seed
             && let Some(batch) = self.find_batch(&message.run_digest)
@@ -360,15 +368,17 @@ impl Preparations {
             return;
         }
         for digest in self.list_recent_digests() {
-            if let Some(batch) = self.find_batch(&digest) {
-                batch
-                    .early_records
-                    .start_job(runtime, (digest, height), outbox);
+            if self.job_count < MAX_JOB_COUNT
+                && let Some(batch) = self.find_batch(&digest)
+                && (batch.early_records).start_job(runtime, (digest, height), outbox)
+            {
+                self.job_count += 1;
             }
         }
     }
 
     pub(crate) fn insert_records(&mut self, completion: RecordsCompletion) {
+        self.job_count -= 1;
         let digest = completion.run_digest;
         self.update_batch(&digest, |batch| {
             batch.early_records.handle_completion(completion)

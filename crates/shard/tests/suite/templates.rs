@@ -81,6 +81,26 @@ fn request_is_short_only_with_the_seed_and_the_executor_of_the_chain() {
     }
 }
 
+/// P5: each forecast repeats the summaries, whose jobs never run on busy cores.
+#[test]
+fn forecasts_start_a_bounded_number_of_jobs() {
+    let mut cluster = create_cluster(0, (SEED, 1));
+    preload_block(&mut cluster);
+    cluster.run_until_idle();
+    for revision in 2..1000_u64 {
+        queue_forecast(
+            &mut cluster,
+            revision,
+            Hash::digest(&revision.to_le_bytes()),
+            1,
+        );
+        let packet = cluster.packets.pop().unwrap();
+        cluster.deliver_packet(packet);
+    }
+    let job_count = cluster.jobs.len();
+    assert!((1000..1100).contains(&job_count), "{job_count} jobs");
+}
+
 #[test]
 fn templates_are_sent_again_after_another_forecast() {
     for (seed, forecast) in (0..20).zip([(Hash([1; 32]), 1), (SEED, 2)].into_iter().cycle()) {
