@@ -1,6 +1,7 @@
 //! Derivation of a scenario from a seed.
 
 use kiroa_coordinator::Overlap;
+use kiroa_protocol::JobClass;
 use kiroa_types::{Partitioning, Topology};
 
 use super::{
@@ -26,12 +27,29 @@ impl Scenario {
         scenario.draw_backlog(&mut Random::new(seed, 120));
         scenario.draw_long_jobs(&mut Random::new(seed, 111));
         scenario.draw_rules_change(&mut Random::new(seed, 131));
+        scenario.draw_busy_leader(&mut Random::new(seed, 143));
         scenario.draw_preloading(&mut Random::new(seed, 142));
         let random = &mut Random::new(seed, 117);
         if random.draw_bool(0.2) {
             scenario.finalization_time = random.draw_log_uniform(millis(500), millis(30_000));
         }
         scenario
+    }
+
+    /// Appends to a few scenarios a phase in which the leader's jobs wait for a core, so that it hands
+    /// over among other faults.
+    fn draw_busy_leader(&mut self, random: &mut Random) {
+        let is_eligible = self.topology.coordinator_count > 1
+            && self.phases.iter().all(|it| it.client_interval.is_none());
+        if is_eligible && random.draw_bool(0.04) {
+            let mut phase = draw_arbitrary_phase(random, self.topology, millis(3000));
+            let kind = FaultKind::DelayJobs(JobClass::Critical, millis(50));
+            let nodes = NodeSet::ActiveCoordinator;
+            phase.faults.truncate(3);
+            (phase.faults).push(Fault::new(millis(0), phase.duration, nodes, kind));
+            phase.client_interval = Some(millis(200));
+            self.phases.push(phase);
+        }
     }
 
     /// Lets a client that preloads submit manifests, and leave time for early summaries and reads.

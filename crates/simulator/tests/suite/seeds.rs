@@ -52,6 +52,8 @@ const REQUIRED_COUNTERS: &str = "
     client.batch_manifest check.early_values node.early_read_hits node.early_read_misses node.early_record_hits
     node.batch_summary_hits node.batch_summary_misses node.compared_blocks node.skipped_summaries
     node.shared_verdicts
+    node.handovers node.processor_probes node.bound_templates node.short_requests node.template_misses
+    node.link_duplicate_messages node.link_expired_messages error.rules_unavailable
     run.beyond_tolerance run.recovered";
 
 /// P1 to P5.
