@@ -70,6 +70,25 @@ The last digest was still divided between two threads. It no longer is, below 25
 | The frame that holds only a commit is followed by zeros for the next block. | A sync of new space also commits the file system's journal. | Write and sync of 760 KiB, two runs of a Python loop: p50 1.8 and 1.3 ms before, 1.0 after; p90 3.3 and 1.4 before, 1.4 and 1.1 after. It doubles the log's writes until segments are reused. |
 | Unpacking prefetches the indexed keys, and allocates only the result. | 2.5 ms of each block on the state machine's thread, and 490 kB for each part. | not measured by itself |
 
+### In a cluster
+
+`ed3f4faa` against itself with all these changes and the rounds, on 32 idle EPYC cores of a family that was not recorded; three alternating runs, every root verified. The first two rows have one replica with four
+threads and a partition's share of a peak block. Their serial executor has a quarter of its work, so the early rounds have less time than on the production layout. The last row is that of one machine, with 15 blocks.
+
+```sh
+kiroa bench --preload --warmup-blocks 3 --inject-latency 1500us --workload WORKLOAD --accounts 12500000 --signers 500000 --partitions 1 \
+  --transactions 75000 --interval 300ms --blocks 33 --set threads.critical_count=4 --set threads.io_count=2
+```
+
+| ms; before, then after | last output to logged | to hashed | p50 | slowest block | replicas' µs a transaction |
+|---|---|---|---|---|---|
+| `skewed` | 10.8, 8.6, 8.9; 7.0, 6.6, 8.3 | 15.1, 15.1, 15.9; 11.2, 11.0, 13.2 | 44, 43, 46; 39, 40, 43 | 52, 71, 137; 85, 87, 87 | 1.7; 2.5 |
+| `uniform` | 26, 26, 25; 18, 18, 18 | 53, 56, 57; 37, 35, 39 | 82, 84, 86; 65, 65, 70 | 100, 149, 120; 81, 85, 79 | 3.8; 5.4 |
+| twelve replicas, `skewed` | 27, 22, 20; 18, 19, 18 | 31, 30, 30; 19, 22, 20 | 95, 95, 97; 92, 92, 94 | 103, 104, 107; 101, 102, 116 | 5.7; 8.4 |
+
+So the goal of 6 ms is met only in `store_benchmark`. The slowest `skewed` block is suspiciously constant after the change, and I did not find its cause. On one machine most of the gain is lost again, before the last output.
+Unpaced, with the whole cluster on six cores, two runs each with and without the changes gave 348,000 and 364,000 transactions a second against 353,000 and 371,000, and preloaded 338,000 and 319,000 against 303,000 and 317,000.
+
 ## What remains
 
 CPU in ms for the 70,000 changes without early rounds, from timers around the functions:
