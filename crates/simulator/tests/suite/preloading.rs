@@ -123,11 +123,17 @@ fn manifest_commits_without_an_error_although_a_shard_loses_the_batch_that_it_su
 
 /// Only the shards with the largest batches are still verifying when a block is assigned.
 #[test]
-fn p1_idle_shards_verify_a_part_of_a_late_batch() {
+fn p1_idle_shards_verify_a_part_of_a_late_batch_while_shards_restart() {
     let mut scenario = build_lead_scenario(20);
     scenario.hardware.verification_time = millis(4);
     scenario.hardware.core_count = 1;
     scenario.options.shard.verification_chunk_transactions = 1;
     scenario.options.shard.unshared_chunk_count = 1;
-    assert_scenario_passes(scenario, &["node.shared_verdicts"]);
+    let restart = |(start, shard)| {
+        let crash = FaultKind::Crash(DiskOutcome::Intact);
+        Fault::new(millis(start), millis(1), NodeId::Shard(shard), crash)
+            .with_trigger(Trigger::Stage(Stage::Verified))
+    };
+    scenario.phases[1].faults = [(1000, 0), (4000, 1), (7000, 2)].map(restart).into();
+    assert_scenario_passes(scenario, &["node.shared_verdicts", "fault.crash"]);
 }
