@@ -63,8 +63,12 @@ mod tests {
     #[tokio::test]
     async fn running_job_leaves_the_only_runtime_thread_to_other_tasks() {
         let (sender, receiver) = mpsc::channel();
-        tokio::spawn(async move { sender.send(()) });
-        let job = move || receiver.recv_timeout(Duration::from_secs(60));
+        let (start_sender, start) = oneshot::channel();
+        tokio::spawn(async move { start.await.map(|()| sender.send(())) });
+        let job = move || {
+            start_sender.send(()).unwrap();
+            receiver.recv_timeout(Duration::from_secs(60))
+        };
         let queue = JobQueue::with_core_divisor(1);
         assert_eq!(queue.run_job(BYTE_COUNT, job).await, Ok(()));
     }
