@@ -231,7 +231,8 @@ impl Client<'_> {
     /// Keeps one `GetPlacement` open at the current coordinator while the client holds runs.
     pub(super) fn poll_placement(&mut self) {
         let (uploads, coordinator) = (&mut self.uploads, self.coordinator);
-        (uploads.runs).retain(|&(height, _), _| height > self.acknowledged_height);
+        let acknowledged = ..(self.acknowledged_height + 1, Hash::ZERO);
+        (uploads.runs.extract_if(acknowledged, |_, _| true)).for_each(drop);
         if !uploads.runs.is_empty() && !uploads.polls.contains_key(&coordinator) {
             let known_revision = (uploads.placements.get(&coordinator)).map_or(0, |it| it.revision);
             let id = self.send_request(coordinator, Request::GetPlacement { known_revision });
