@@ -104,6 +104,11 @@ impl Attempt {
         holders.map(|&(_, shard)| shard)
     }
 
+    /// Returns whether each slice has a host that is known to hold its run.
+    pub(super) fn has_all_runs(&self) -> bool {
+        (0..self.live.slice_count).all(|slice| self.iter_run_holders(slice).next().is_some())
+    }
+
     pub(super) fn has_summary_from(&self, shard: u16) -> bool {
         self.run_holders.iter().any(|&(_, holder)| holder == shard)
     }
@@ -133,6 +138,10 @@ impl Attempt {
     /// summarized it, so only its verification shows that it holds the run.
     pub(super) fn mark_summarized(&mut self, slice: u16) {
         self.summarized_slices.push(slice);
+    }
+
+    pub(super) fn has_batch_summaries(&self) -> bool {
+        !self.summarized_slices.is_empty()
     }
 
     pub(super) fn record_run_holder(&mut self, slice: u16, shard: u16) {

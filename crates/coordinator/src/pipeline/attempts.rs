@@ -32,8 +32,10 @@ pub(crate) struct Planned {
 
 /// What a shard's message means for the session.
 pub(super) enum Event {
-    /// Shards hold every run.
+    /// Every run has a summary.
     Confirmed(SessionId),
+    /// Shards hold every run, and the summaries were complete before. It permits no further step.
+    RunsHeld(SessionId),
     /// The runs have more bytes or accesses than a block may have.
     Refused(SessionId, ApiError),
     Failed {
@@ -431,7 +433,8 @@ impl Attempts {
                     run_bytes,
                 };
                 attempt.record_run_holder(slice, shard);
-                let event = accept_summary(attempt, (slice, shard), summary)?;
+                let event = accept_summary(attempt, (slice, shard), summary)
+                    .or_else(|| report_held_runs(attempt))?;
                 if matches!(event, Event::Confirmed(_)) && attempt.live().chain_id.is_none() {
                     let summaries = attempt.collect_summaries()?;
                     let create_plans =
@@ -445,7 +448,7 @@ impl Attempts {
                 transaction_nanoseconds,
             } => {
                 attempt.record_verification(now, slice, shard, transaction_nanoseconds);
-                None
+                report_held_runs(attempt)
             }
             Body::Failed { slice, failure } if assignment.is_host(slice, shard) => {
                 Some(report_failure(slice, failure))
@@ -568,6 +571,12 @@ impl Attempts {
         );
         self.fence.collect_metrics(metrics);
     }
+}
+
+/// Returns [`Event::RunsHeld`] if shards hold every run of `attempt`, and its summaries did not show that.
+fn report_held_runs(attempt: &Attempt) -> Option<Event> {
+    (attempt.has_batch_summaries() && attempt.has_all_runs())
+        .then_some(Event::RunsHeld(attempt.live().session))
 }
 
 /// Records the `summary` of `slice` from its host `shard`.

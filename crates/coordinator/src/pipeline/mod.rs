@@ -327,9 +327,11 @@ impl Pipeline {
         let (now, max_hops) = (context.now, self.options.max_hops);
         let event =
             (self.attempts).handle_envelope(now, (from, envelope), max_hops, context.outbox);
-        event
-            .map(|event| self.handle_event(event, context))
-            .is_some()
+        let has_step = !matches!(event, None | Some(Event::RunsHeld(_)));
+        if let Some(event) = event {
+            self.handle_event(event, context);
+        }
+        has_step
     }
 
     pub(crate) fn handle_plans(&mut self, planned: Planned, context: &mut PipelineContext<'_>) {
@@ -359,9 +361,17 @@ impl Pipeline {
                     let transaction_count = attempt.live().transaction_count;
                     let is_first = session.unconfirmed_since().is_some();
                     session.confirm_content(transaction_count, attempt.count_run_bytes());
+                    if attempt.has_all_runs() {
+                        session.confirm_claim();
+                    }
                     if is_first {
                         self.sessions.refuse_excess_proposal(&id);
                     }
+                }
+            }
+            Event::RunsHeld(id) => {
+                if let Some(session) = self.sessions.find_session_mut(&id) {
+                    session.confirm_claim();
                 }
             }
             Event::Failed {

@@ -23,11 +23,11 @@ pub(crate) struct Session {
     is_final: bool,
     /// Whether a majority of every partition has hashed it.
     is_executed: bool,
-    /// When the block arrived, until shards have shown that they hold all its runs. Before that,
-    /// its hash is only the sender's claim.
+    /// When the block arrived, until all its runs have a summary, which shows their size.
     unconfirmed_since: Option<Timestamp>,
-    /// Whether every submission of the block was a manifest.
-    is_only_manifest: bool,
+    /// When the block arrived, while every submission was a manifest and until shards have shown that
+    /// they hold all its runs. A batch's summary does not show that, because it can outlive the batch.
+    claimed_since: Option<Timestamp>,
     /// The number of transactions, once it is more than a sender's claim. The block hash does not
     /// cover the count that a manifest or a reference states for a whole batch.
     confirmed_transaction_count: Option<u32>,
@@ -68,7 +68,12 @@ impl Session {
     /// Returns since when the block is only a manifest's claim, which may name no real block. One
     /// that was preloaded stays final in whichever form it is resubmitted.
     pub(crate) fn find_claim_time(&self) -> Option<Timestamp> {
-        self.unconfirmed_since.filter(|_| self.is_only_manifest)
+        self.claimed_since
+    }
+
+    /// Records that shards hold every run, so that no other block can take this one's height.
+    pub(super) fn confirm_claim(&mut self) {
+        self.claimed_since = None;
     }
 
     pub(crate) fn content_error(&self) -> Option<&ApiError> {
@@ -85,7 +90,7 @@ impl Session {
         matches!(self.content_error, Some(ApiError::Busy { .. }))
     }
 
-    /// Records that shards hold every run, with these totals.
+    /// Records that every run has a summary, with these totals.
     pub(super) fn confirm_content(&mut self, transaction_count: u32, byte_count: usize) {
         self.unconfirmed_since = None;
         self.confirmed_transaction_count = Some(transaction_count);
@@ -143,7 +148,7 @@ impl Session {
                 block.hash
             )));
         }
-        self.is_only_manifest &= block.source == RunSource::Sender;
+        (self.claimed_since).take_if(|_| block.source != RunSource::Sender);
         let has_failed = self.content_error.take().is_some();
         let has_other_runs = self.has_other_runs(&block);
         match (&self.block.source, &block.source) {
@@ -309,7 +314,7 @@ impl Sessions {
         self.all.push(Session {
             id,
             version: id.derive_version(),
-            is_only_manifest: block.source == RunSource::Sender,
+            claimed_since: (block.source == RunSource::Sender).then_some(now),
             block,
             alternative: None,
             byte_count,

@@ -246,13 +246,24 @@ fn chain_is_retried_once_a_later_block_has_lost_its_assignment() {
 impl Fixture {
     /// Lets shard 0 summarize the only run of the block at `version`, which has `run_bytes`.
     fn confirm_run(&mut self, version: StateVersion, run_bytes: u32) {
-        let id = self.pipeline.sessions.find_session(version).unwrap().id();
-        let tag = self.pipeline.attempts.get(&id).unwrap().get_tag();
         let body = Body::Summary {
             slice: 0,
             summary: Default::default(),
             run_bytes,
         };
+        self.deliver_body(version, body);
+    }
+
+    /// Delivers `body` from shard 0 in the attempt of the block at `version`.
+    fn deliver_body(&mut self, version: StateVersion, body: Body) {
+        let id = self.pipeline.sessions.find_session(version).unwrap().id();
+        let tag = self.pipeline.attempts.get(&id).unwrap().get_tag();
+        self.run_step(|pipeline, context| {
+            pipeline.handle_envelope(NodeId::Shard(0), Envelope::new(tag, body), context);
+        });
+    }
+
+    fn run_step(&mut self, step: impl FnOnce(&mut Pipeline, &mut PipelineContext<'_>)) {
         let context = &mut PipelineContext {
             now: Timestamp::ZERO,
             epoch: EPOCH,
@@ -262,8 +273,34 @@ impl Fixture {
             heartbeats: &mut Heartbeats::new(1),
             outbox: &mut Outbox::default(),
         };
-        (self.pipeline).handle_envelope(NodeId::Shard(0), Envelope::new(tag, body), context);
+        step(&mut self.pipeline, context);
     }
+}
+
+/// The shard may have evicted the batches, or restarted, since it summarized them.
+#[test]
+fn manifest_with_batch_summaries_stays_replaceable_until_every_run_is_verified() {
+    let mut fixture = Fixture::new(CoordinatorOptions::default());
+    let version = fixture.insert_manifest(create_genesis().version, 0, 2);
+    fixture.advance_pipeline(Timestamp::ZERO);
+    let pipeline = &mut fixture.pipeline;
+    let id = pipeline.sessions.find_session(version).unwrap().id();
+    // The effects of `apply_batch_summaries`.
+    (0..2).for_each(|slice| (pipeline.attempts.get_mut(&id).unwrap()).mark_summarized(slice));
+    fixture.run_step(|pipeline, context| pipeline.handle_event(Event::Confirmed(id), context));
+    let is_replaceable = |fixture: &Fixture| {
+        let session = fixture.pipeline.sessions.find_session(version).unwrap();
+        session.find_claim_time().is_some()
+    };
+    for slice in 0..2 {
+        assert!(is_replaceable(&fixture), "slice {slice} is not verified");
+        let body = Body::Verified {
+            slice,
+            transaction_nanoseconds: 1,
+        };
+        fixture.deliver_body(version, body);
+    }
+    assert!(!is_replaceable(&fixture));
 }
 
 #[test]
