@@ -12,3 +12,5 @@ A [summary that precedes its block](summaries-before-ordering.md) shows the size
 **Fix.** The second fact has its own timestamp. It is cleared once each slice of one attempt has a host that has sent a summary or a verification in that attempt.
 
 **Test.** `manifest_with_batch_summaries_stays_replaceable_until_every_run_is_verified` in `crates/coordinator/src/pipeline/tests.rs`.
+
+**Scripts.** In `tests/known_issues/scripts/preloading`, `stale_summary_confirms_manifest.py` runs the case on real processes, and `fuzz_preloaded_blocks.py` compares random preloaded blocks with `kiroa reference`. CI runs neither.
