@@ -29,6 +29,7 @@ import ledger_model as model
 from check_history import check_history
 from inject_faults import CHANGES, FaultInjector
 from local_cluster import KIROA, NICENESS_SETTINGS, Cluster, cut_runs, describe_whole_batches, parse_error, parse_header, parse_result, wait_until
+from preloaded_consensus import PreloadedConsensus
 from record_backups import BackupRecorder
 from thread_pauses import ThreadPausers
 
@@ -283,7 +284,7 @@ class Load:
 
     def run_submitter(self, rng, index):
         phase = self.phase
-        if phase in ("speculation", "python-client", "command") or (phase == "backlog" and index):
+        if phase in ("speculation", "python-client", "command", "preloaded") or (phase == "backlog" and index):
             return time.sleep(0.05)
         is_interleaved, node, stream = phase == "interleaved", self.choose_coordinator(rng, 0.05), next(self.identifiers)
         first_height = max(self.options.base_height + 1, self.committed_height + 1 - rng.choice([0, 0, 0, 1, 5, 30] + [300] * (phase == "streams")))
@@ -732,9 +733,10 @@ def parse_options():
         zone_share=0.0,
         stale_config_share=0.0,
         max_state_nodes=12,
+        timed_fault_share=0.0,
     ).items():
         parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
-    parser.add_argument("--phases", nargs="+", default=PHASES, choices=PHASES)
+    parser.add_argument("--phases", nargs="+", default=PHASES, choices=[*PHASES, "preloaded"])
     parser.add_argument("--faults", nargs="+", default=["kill", "stop", "pause", "cut", "slow"])
     parser.add_argument("--disks", nargs="+", default=["current", "current", "current", "old", "old", "empty", "damaged"])
     parser.add_argument("--changes", nargs="+", default=CHANGES, choices=CHANGES, help="the operator's changes, which --change-share of the episodes have")
@@ -743,6 +745,7 @@ def parse_options():
     parser.add_argument("--backup", action="store_true", help="run `kiroa backup`, and restore and export during the faults")
     parser.add_argument("--known-bugs-pass", action="store_true", help="exit 0 if each violated rule names a known bug")
     parser.add_argument("--block-sizes", nargs="+", type=int, default=[0, 1, 5, 20, 20, 20, 60, 60, 250])
+    parser.add_argument("--batch-sizes", nargs="+", type=int, default=[0, 30, 700, 1000, 1000, 1500], help="for the phase `preloaded`")
     parser.add_argument("--set", action="append", default=[], help="a tuning setting")
     parser.add_argument("--node-option", action="append", default=[])
     parser.add_argument("--proxy", action="store_true", help="route every link through a proxy, for slow links and stalls")
@@ -808,8 +811,11 @@ def main():
         injector, backups = FaultInjector(load), options.backup and BackupRecorder(load)
         if options.thread_pausers:
             ThreadPausers(load)
+        consensus = "preloaded" in options.phases and PreloadedConsensus(load, injector)
         injector.run_episodes(options.duration)
         load.is_stopped = True
+        if consensus:
+            consensus.print_coverage()
         deadline = get_time() + 3
         for thread in load.threads:
             thread.join(max(0, deadline - get_time()))
