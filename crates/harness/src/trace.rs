@@ -104,6 +104,7 @@ impl BlockTrace {
                         node,
                         stage: event.stage,
                         time_ms: convert_time(event.unix_time_us),
+                        min_time_ms: convert_time(event.unix_time_us.saturating_sub(error_us)),
                         max_time_ms: convert_time(event.unix_time_us + error_us),
                     });
                 }

@@ -39,6 +39,7 @@ impl PendingTrace {
             node,
             stage,
             time_ms: request_ms - convert_to_ms(age),
+            min_time_ms: request_ms - convert_to_ms(age),
             max_time_ms: reply_ms - convert_to_ms(age),
         });
         self.events.extend(events.filter(|it| it.time_ms <= 0.0));
@@ -173,6 +174,7 @@ impl Resources {
             node: log.node,
             stage: Stage::Committed,
             time_ms: 0.0,
+            min_time_ms: 0.0,
             max_time_ms: 0.0,
         };
         let mut trace = PendingTrace {

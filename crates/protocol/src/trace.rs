@@ -57,8 +57,22 @@ pub struct BlockEvent {
     pub stage: Stage,
     /// The estimated time.
     pub time_ms: f64,
+    /// The earliest time that the uncertainty of the node's clock permits.
+    pub min_time_ms: f64,
     /// The latest time that the uncertainty of the node's clock permits.
     pub max_time_ms: f64,
+}
+
+/// Lists the latest event of each stage, in pipeline order.
+fn list_last_events(events: &[BlockEvent]) -> Vec<&BlockEvent> {
+    let mut last_events = BTreeMap::new();
+    for event in events {
+        let last_event = last_events.entry(event.stage).or_insert(event);
+        if event.time_ms > last_event.time_ms {
+            *last_event = event;
+        }
+    }
+    last_events.into_values().collect()
 }
 
 /// The stages of one block. The caller leaves out events after the commit, which did not delay it.
@@ -70,6 +84,7 @@ pub struct CriticalPath {
 impl CriticalPath {
     /// Returns the path of `events`, and the block's latency in milliseconds. The path's origin is
     /// the block's first finalization, or else its first event, under whichever leader.
+    /// Two stages whose order is within the error of two nodes' clocks end in pipeline order.
     pub fn from_events(events: &[BlockEvent]) -> (Self, f64) {
         let is_proposal = events.iter().any(|it| it.stage == Stage::Finalized);
         let starts = (events.iter()).filter(|it| !is_proposal || it.stage == Stage::Finalized);
@@ -78,7 +93,21 @@ impl CriticalPath {
         for event in events {
             path.add_event(event.node, event.stage, event.time_ms + latency_ms);
         }
+        let last_events = list_last_events(events);
+        for (index, event) in last_events.iter().enumerate() {
+            for predecessor in &last_events[..index] {
+                if predecessor.node != event.node && predecessor.min_time_ms <= event.max_time_ms {
+                    path.extend_span(event.stage, predecessor.time_ms + latency_ms);
+                }
+            }
+        }
         (path, latency_ms)
+    }
+
+    /// Makes the recorded `stage` end no earlier than `min_end_ms`.
+    fn extend_span(&mut self, stage: Stage, min_end_ms: f64) {
+        let span = self.spans.get_mut(&stage).expect("`stage` has an event");
+        span.last_ms = span.last_ms.max(min_end_ms);
     }
 
     /// Records that `node` reached `stage` at `time_ms` after the origin.
@@ -126,6 +155,7 @@ mod tests {
             node: NodeId::Coordinator(0),
             stage,
             time_ms,
+            min_time_ms: time_ms,
             max_time_ms,
         };
         let mut events = vec![
@@ -136,6 +166,53 @@ mod tests {
         assert_eq!(CriticalPath::from_events(&events).1, 700.0);
         events.push(create_event(Stage::Finalized, -20.0, -20.0));
         assert_eq!(CriticalPath::from_events(&events).1, 20.0);
+    }
+
+    /// Returns the stage that ends the longest step of a block of 2 s. Each event has its node, its
+    /// stage, its time and the error of its clock, in milliseconds.
+    fn find_longest_stage(events: [(&str, Stage, f64, f64); 2]) -> Stage {
+        let coordinator_events = [
+            ("coordinator-0", Stage::Received, -2000.0, 0.0),
+            ("coordinator-0", Stage::Committed, 0.0, 0.0),
+        ];
+        let create_event = |(node, stage, time_ms, error_ms): (&str, Stage, f64, f64)| BlockEvent {
+            node: node.parse().unwrap(),
+            stage,
+            time_ms,
+            min_time_ms: time_ms - error_ms,
+            max_time_ms: time_ms + error_ms,
+        };
+        let events = coordinator_events.into_iter().chain(events);
+        let (path, latency_ms) =
+            CriticalPath::from_events(&Vec::from_iter(events.map(create_event)));
+        let step_sum_ms: f64 = path.list_steps().iter().map(|it| it.duration_ms).sum();
+        assert_eq!(step_sum_ms, latency_ms);
+        path.find_longest_step().unwrap().span.stage
+    }
+
+    #[test]
+    fn stages_within_the_clock_error_end_in_pipeline_order() {
+        for (shard_error_ms, replica_error_ms, expected) in [
+            (0.0, 30.0, Stage::Verified),
+            (30.0, 0.0, Stage::Verified),
+            (15.0, 15.0, Stage::Verified),
+            (5.0, 5.0, Stage::Collected),
+        ] {
+            let stage = find_longest_stage([
+                ("shard-0", Stage::Verified, -40.0, shard_error_ms),
+                ("state-0-0", Stage::Collected, -60.0, replica_error_ms),
+            ]);
+            assert_eq!(stage, expected, "{shard_error_ms} {replica_error_ms}");
+        }
+    }
+
+    #[test]
+    fn stages_of_one_node_keep_their_measured_order() {
+        let stage = find_longest_stage([
+            ("shard-0", Stage::Prefetched, -40.0, 30.0),
+            ("shard-0", Stage::Verified, -60.0, 30.0),
+        ]);
+        assert_eq!(stage, Stage::Verified);
     }
 
     #[test]

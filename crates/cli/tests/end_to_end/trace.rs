@@ -50,11 +50,8 @@ fn slow_verification_is_logged_once_and_traced_to_its_shard() {
         "{trace}"
     );
     let table = run_successfully(&mut fixture.create_command("trace --height 1"));
-    assert!(
-        String::from_utf8(table)
-            .unwrap()
-            .contains("until verified on shard-0")
-    );
+    let table = String::from_utf8(table).unwrap();
+    assert!(table.contains("until verified on shard-0"), "{table}");
 
     let log_path = fixture.supervisor.get_log_path(leader).unwrap();
     let read_log = || fs::read_to_string(&log_path).unwrap();
