@@ -81,6 +81,8 @@ pub struct Coordinator {
     election: Election,
     handover: HandoverPolicy,
     other_coordinators: Vec<NodeId>,
+    /// Whether the loaded `cluster.toml` lacks this coordinator.
+    is_removed: bool,
     /// Whether the job of a probe is running. There is at most one.
     has_probe_job: bool,
     /// The epoch that `health`, `pipeline` and `requests` belong to, while this coordinator leads it.
@@ -132,6 +134,7 @@ impl Coordinator {
             election,
             handover: HandoverPolicy::default(),
             other_coordinators: Vec::new(),
+            is_removed: false,
             has_probe_job: false,
             led_epoch: None,
             replicas: Replicas::new(topology),
@@ -599,6 +602,7 @@ impl Machine for Coordinator {
             Input::Membership(members) => {
                 self.election.set_members(&members);
                 self.other_coordinators = self.election.list_other_coordinators(&members);
+                self.is_removed = self.other_coordinators.len() == members.coordinators.len();
                 self.health
                     .set_members(&members.shards, self.election.is_leading());
                 self.set_targets(&members);

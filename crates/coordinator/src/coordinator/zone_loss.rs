@@ -54,6 +54,14 @@ impl Coordinator {
         wait.is_some_and(|it| it < TIMING.response_timeout)
     }
 
+    /// Returns whether the loaded `cluster.toml` lacks this coordinator, or a replica's record shows a
+    /// later revision, which may. Peers disconnect a removed node one by one, which resembles a lost zone.
+    fn may_be_removed(&self) -> bool {
+        let revision = self.replicas.config_revision();
+        self.is_removed
+            || (self.replicas.iter_partitions()).any(|it| it.record().config_revision > revision)
+    }
+
     /// Returns whether the leader has become silent together with a replica of every partition, while
     /// most shards and replicas answer. The lease outlasts a pause of one process, which this is not.
     pub(super) fn is_leader_zone_lost(&self) -> bool {
@@ -68,6 +76,7 @@ impl Coordinator {
             |it: &Partition| it.has_majority(has_answered) && it.members().iter().any(is_lost);
         let margin = TIMING.answer_timeout + detector.compute_tolerance(now);
         self.is_leader_awaited()
+            && !self.may_be_removed()
             && self.get_load().level != LoadLevel::Overloaded
             && (detector.get_census()).is_silent(
                 now,

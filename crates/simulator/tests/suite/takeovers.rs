@@ -10,8 +10,8 @@ use kiroa_simulator::{
 use kiroa_types::NodeId;
 
 use crate::support::{
-    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
-    name_replica,
+    SEED_COUNT, assert_run_passes, assert_scenario_passes, build_scenario, build_topology,
+    create_fault, millis, name_replica,
 };
 
 const LEADER: NodeId = NodeId::Coordinator(0);
@@ -178,6 +178,24 @@ fn leader_stays_when_the_zone_of_its_standby_or_a_third_one_is_lost_and_returns(
         let fault = mute_zone(2000..2000 + duration_ms, zone);
         assert_eq!(count_takeovers(build_paced_scenario(vec![fault])), 0);
     }
+}
+
+/// Each node disconnects a removed standby at its own time, within `skew_ms`. The standby can thus
+/// lose the leader and one replica first, as if their zone had failed.
+#[test]
+fn removed_standby_starts_no_election_while_its_peers_disconnect_it() {
+    let takeover_counts = [400, 3000].map(|skew_ms| {
+        let removal = create_fault(0..skew_ms, STANDBY, FaultKind::Leave);
+        let topology = build_topology(2, 3, 1, 3);
+        let mut scenario = build_scenario(topology, millis(skew_ms + 2500), vec![removal]);
+        scenario.client.interval = millis(1000);
+        let count_seed_takeovers = |seed| {
+            scenario.seed = seed;
+            assert_run_passes(&scenario).get_count("node.elections") - 1
+        };
+        (0..64).map(count_seed_takeovers).sum::<u64>()
+    });
+    assert_eq!(takeover_counts, [0; 2]);
 }
 
 /// Beside busy programs, a job waits for a core although timers and messages do not.
