@@ -34,6 +34,7 @@ DETERMINISTIC_SCRIPTS = [
 SLOW_SCRIPTS = [
     "gateway/concurrent_batches_never_commit",
     "history/retained_blocks_exceed_replica_memory_limit",
+    "preloading/backlog_on_slow_zone_links_stalls_commits",
     "storage/restarted_paged_replica_never_catches_up",
 ]
 # They run in their own mount namespace, so that no mount outlasts them.
