@@ -615,7 +615,10 @@ impl Attempt {
             }
             Ok(_) => self.fail_slice(id.slice, scope),
             // Every later request carries its keys.
-            Err(_) if is_key_miss => scope.hedge_read(id.slice, read),
+            Err(_) if is_key_miss => {
+                read.record_key_miss(id.retry);
+                scope.hedge_read(id.slice, read);
+            }
             Err(_) => {
                 if read.handle_failure(scope.now, from, &environment.unreachable) {
                     scope.hedge_read(id.slice, read);

@@ -116,6 +116,8 @@ pub(crate) struct PartitionRead {
     slow_multiple: Option<u32>,
     /// The `retry` number of each request that the policy has charged.
     charged_requests: Vec<u8>,
+    /// The `retry` number of each request whose replica has replied that it lacks the stored keys.
+    missed_requests: Vec<u8>,
     /// The earliest time of the next hedge, after the policy has refused one.
     deferred_until: Timestamp,
     /// The number of requests that were sent at once. They name the stored keys, if there are any.
@@ -150,6 +152,7 @@ impl PartitionRead {
             waiting_since: None,
             slow_multiple: None,
             charged_requests: Vec::new(),
+            missed_requests: Vec::new(),
             deferred_until: Timestamp::ZERO,
             initial_request_count: 0,
         }
@@ -201,8 +204,9 @@ impl PartitionRead {
         if !self.is_retryable() {
             return None;
         }
-        let busy: BTreeSet<_> = (self.requests.iter())
-            .map(|&(position, sent_at)| (self.get_node(position), sent_at))
+        let busy: BTreeSet<_> = (self.requests.iter().zip(0..=u8::MAX))
+            .filter(|(_, retry)| !self.missed_requests.contains(retry))
+            .map(|(&(position, sent_at), _)| (self.get_node(position), sent_at))
             .filter(|&(node, sent_at)| backlogs.is_in_transit(now, node, sent_at))
             .map(|(node, _)| node)
             .collect();
@@ -279,6 +283,14 @@ impl PartitionRead {
     /// Returns whether [`Self::start_initial_requests`] recorded request `retry`.
     pub(crate) fn is_initial(&self, retry: u8) -> bool {
         usize::from(retry) < self.initial_request_count
+    }
+
+    /// Records that the replica of request `retry` lacks the stored keys. That request and its reply
+    /// are no longer in transit, whatever else the link to the replica still holds.
+    pub(crate) fn record_key_miss(&mut self, retry: u8) {
+        if !self.missed_requests.contains(&retry) {
+            self.missed_requests.push(retry);
+        }
     }
 
     /// Starts the hedge timer, unless it runs.

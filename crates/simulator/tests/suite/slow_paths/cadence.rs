@@ -290,3 +290,62 @@ fn run_reaches_a_slice_in_time_if_the_client_is_cut_from_its_host_and_its_backup
     scenario.client.upload_probability = 0.5;
     assert_no_known_delay(scenario, 0..2000, millis(600));
 }
+
+/// Seed 54013242 at `a83484bb`: after an outage, a read by digest overtakes its keys. The only replica
+/// refuses it while the link still awaits an acknowledgement from that replica.
+#[test]
+fn read_is_repeated_at_once_if_the_only_replica_lacks_its_stored_keys() {
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), &[]);
+    let kind = FaultKind::affect_links(NodeSet::Replicas, FrameFilter::All, Drop);
+    let create_fault = |index: u64| {
+        let start = millis(800 + 170 * index);
+        Fault::new(start, millis(40), NodeSet::Shards, kind.clone())
+    };
+    scenario.phases[2].faults = (0..8).map(create_fault).collect();
+    scenario.options.shard.min_stored_key_count = 1;
+    scenario.client.preload_probability = 1.0;
+    scenario.client.preload_lead = millis(1);
+    scenario.client.upload_probability = 1.0;
+    assert_seeds_pass(scenario, 200);
+}
+
+/// A known issue; see docs/known-issues.md. The faults of seed 54002318 at `a83484bb`. In that seed,
+/// heartbeats reach replica 0 through a link of 100 kbit/s, and shard 1 finds no route to replica 1.
+#[test]
+#[should_panic(expected = "within the known bound: cadence")]
+fn blocks_commit_in_time_if_most_routes_to_two_replicas_are_slow() {
+    let [first, second, third] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let others = [0, 1, 2].map(|replica| name_replica(1, replica));
+    let links = [
+        (LEADER, STANDBY, Drop),
+        (LEADER, Shard(1), Delay(millis(25))),
+        (LEADER, second, Delay(millis(500))),
+        (LEADER, third, Delay(millis(100))),
+        (STANDBY, Shard(0), Delay(millis(100))),
+        (STANDBY, second, Drop),
+        (Shard(0), Shard(1), Drop),
+        (Shard(0), first, LimitRate(100_000)),
+        (Shard(0), others[0], Drop),
+        (Shard(1), Shard(0), Drop),
+        (Shard(1), second, Drop),
+        (first, LEADER, Drop),
+        (first, Shard(0), LimitRate(100_000)),
+        (first, second, Delay(millis(500))),
+        (first, others[1], Drop),
+        (second, LEADER, Delay(millis(500))),
+        (third, second, Delay(millis(500))),
+        (third, others[1], Drop),
+        (others[0], LEADER, Delay(millis(100))),
+        (others[0], Shard(0), Drop),
+        (others[0], second, Delay(millis(100))),
+        (others[1], STANDBY, Delay(millis(100))),
+        (others[1], Shard(0), Drop),
+        (others[1], first, Drop),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 2, 3), &links);
+    scenario.latency = Duration::from_micros(20);
+    scenario.options.coordinator.min_slice_transactions = 3;
+    scenario.client.speculation_probability = 0.3;
+    scenario.client.upload_probability = 1.0;
+    assert_no_known_delay(scenario, 0..2000, millis(1500));
+}
