@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use kiroa_protocol::{Message, Phase};
 use kiroa_recovery::Plan;
-use kiroa_types::{Header, HistoryId, NodeId};
+use kiroa_state_service::Installation;
+use kiroa_types::{Header, HistoryId, MembershipRecord, NodeId};
 
 use super::{
     Checker, Commit, ObservedReplica, get_partition,
@@ -43,12 +44,12 @@ impl Checker {
         Ok(())
     }
 
-    /// Continues with the published history `history_id`. `headers` end with that of `plan`.
+    /// Continues with the published history `history_id`, whose `installations` have finished.
     pub(crate) fn start_history(
         &mut self,
         history_id: HistoryId,
         plan: &Plan,
-        headers: &[Header],
+        installations: &[(NodeId, Installation)],
     ) -> CheckResult {
         self.history_id = history_id;
         self.first_layout = get_partition(plan.list_voters()[0].0).layout;
@@ -68,8 +69,30 @@ impl Checker {
         self.epochs.clear();
         self.acknowledged = (plan.header.version.height, 0);
         self.reset_replicas(plan);
+        for (node, installation) in installations {
+            self.check_interim_record(*node, installation)?;
+        }
         self.record_recovered_builds();
-        self.replace_commits(plan.header, headers)
+        self.replace_commits(plan.header, &installations[0].1.headers)
+    }
+
+    /// P3: an interim record has the quorums of the first record, and does not outrank it.
+    fn check_interim_record(&mut self, node: NodeId, installation: &Installation) -> CheckResult {
+        let (Some(interim), first) = (&installation.interim_record, &installation.record) else {
+            return Ok(());
+        };
+        let expected = MembershipRecord {
+            sequence: interim.sequence.min(first.sequence),
+            required_height: interim.required_height.min(first.required_height),
+            ..first.clone()
+        };
+        require!(
+            *interim == expected,
+            "P3",
+            "{node} has the interim record {interim:?} in a history that starts with {first:?}"
+        );
+        self.get_replica_mut(node).interim_record = Some(expected);
+        Ok(())
     }
 
     fn reset_replicas(&mut self, plan: &Plan) {

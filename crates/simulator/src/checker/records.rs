@@ -224,6 +224,11 @@ impl Checker {
         };
         let position = record.get_position();
         if history.records.get(&position) != Some(record) {
+            // An interim record acknowledges nothing, and no election may select it.
+            if self.replicas[&node].is_restored_interim_status(status) {
+                self.coverage.count_event("check.interim_record");
+                return Ok(());
+            }
             require!(
                 self.is_beyond_tolerance,
                 "P3",

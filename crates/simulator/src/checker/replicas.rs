@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{ReplicaStatus, VotingStatus};
 use kiroa_storage::MemoryDisk;
-use kiroa_types::{NodeId, PartitionId, RecordPosition};
+use kiroa_types::{MembershipRecord, NodeId, PartitionId, RecordPosition};
 
 use super::{Checker, get_partition};
 use crate::{
@@ -52,6 +52,8 @@ pub(crate) struct ObservedReplica {
     pub(super) start_promised_epoch: u64,
     /// The highest record that the node has reported from any disk.
     pub(super) highest_position: RecordPosition,
+    /// The record that it stored while it copied the first blocks of the current history.
+    pub(super) interim_record: Option<MembershipRecord>,
 }
 
 impl ObservedReplica {
@@ -63,6 +65,16 @@ impl ObservedReplica {
     /// Returns whether it counts towards the tolerance. A flipped bit can cost it its state later.
     pub(crate) fn may_be_faulty(&self) -> bool {
         self.is_faulty || self.is_corrupt
+    }
+
+    /// Returns whether `status` is from a restored disk that was copied during this replica's
+    /// installation, and precedes its verification.
+    pub(super) fn is_restored_interim_status(&self, status: &ReplicaStatus) -> bool {
+        let is_resent = self.is_verified && status.sequence < self.first_verified_sequence;
+        self.interim_record.is_some()
+            && status.record == self.interim_record
+            && status.voting_status != VotingStatus::Voting
+            && (self.is_faulty || is_resent)
     }
 }
 

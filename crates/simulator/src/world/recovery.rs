@@ -264,8 +264,7 @@ impl World<'_> {
         }
         self.recovery.is_unfinished = false;
         self.checker.coverage.count_event("recovery.published");
-        self.checker
-            .start_history(*history_id, plan, &started[0].1.headers)?;
+        self.checker.start_history(*history_id, plan, started)?;
         self.client
             .start_history(self.now, &self.checker.list_committed_headers());
         self.network.clear_archives();

@@ -1,13 +1,14 @@
 //! Recoveries into a new history. Every run checks P1 to P5 in each history.
 
 use kiroa_simulator::{
-    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger, run_scenario,
+    Coverage, DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger,
+    run_scenario,
 };
 use kiroa_types::NodeId::{Coordinator, Shard};
 
 use crate::support::{
-    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
-    name_replica,
+    SEED_COUNT, assert_counters_occur, assert_scenario_passes, build_scenario, build_topology,
+    create_fault, millis, name_replica,
 };
 
 const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);
@@ -164,4 +165,25 @@ fn read_errors_during_an_installation_stop_no_replica() {
         let counters = ["disk.failed_segment_reads", "recovery.published"];
         assert_scenario_passes(scenario, &counters);
     }
+}
+
+/// The disk of a lagging voter is copied while it has the interim record of its installation, and is
+/// restored after the new history has committed blocks.
+#[test]
+fn p3_disk_copied_during_an_installation_returns_as_an_old_disk() {
+    let lagging = name_replica(0, 2);
+    let mut coverage = Coverage::default();
+    for copy_time in (530..=590).step_by(3) {
+        let faults = vec![
+            create_fault(0..500, lagging, FaultKind::isolate_nodes()),
+            create_fault(450..800, NodeSet::Coordinators, POWER_LOSS),
+            create_fault(500..1000, NodeSet::All, FaultKind::Recover),
+            create_fault(copy_time..copy_time, lagging, FaultKind::CopyDisk),
+            create_fault(1500..1520, lagging, FaultKind::Crash(DiskOutcome::Old)),
+        ];
+        let scenario = build_scenario(build_topology(1, 1, 1, 3), millis(2000), faults);
+        let counters = ["recovery.published", "check.lost_disk_recovered"];
+        coverage.merge_counts(assert_scenario_passes(scenario, &counters));
+    }
+    assert_counters_occur(&coverage, &["check.interim_record"]);
 }
