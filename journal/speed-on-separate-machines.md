@@ -18,3 +18,7 @@ The second set of machines was too noisy to rank the placements. Does a serial e
 
 What are the final figures of every target load against `71430b70`, and what does each change gain by itself? That takes two production layouts, so that the
 runs fit into half an hour, and the 48 disks of 5 billion keys.
+
+## Fifth question
+
+The fourth set had no AVX-512, so signatures limited it. What are those figures on processors with IFMA, for which the goals were set?
