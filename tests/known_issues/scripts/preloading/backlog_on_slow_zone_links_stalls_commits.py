@@ -23,13 +23,13 @@ def create_zone_namespace(zone, resources):
     process.stdout.readline()
     prefix = f"nsenter --net --target {process.pid}"
     run_shell(f"ip link add zone{zone} type veth peer name uplink netns {process.pid} && ip link set zone{zone} master bridge0 up")
-    run_shell(f"{prefix} sh -c 'ip link set lo up && ip address add 10.77.0.{zone}/24 dev uplink && ip link set uplink up'")
+    run_shell(f"{prefix} sh -c 'ip link set lo up && ip address add 192.0.2.{zone}/24 dev uplink && ip link set uplink up'")
     return prefix
 
 
 class ZonedCluster(Cluster):
     def __init__(self, directory, genesis, prefixes):
-        super().__init__(directory, genesis, 3, 1, 3, 2, init_options=["--hosts", ",".join(f"10.77.0.{zone}@zone{zone}" for zone in ZONES)])
+        super().__init__(directory, genesis, 3, 1, 3, 2, init_options=["--hosts", ",".join(f"192.0.2.{zone}@zone{zone}" for zone in ZONES)])
         self.prefixes = prefixes
 
     def start_node(self, name):
@@ -43,7 +43,7 @@ def run_scenario(directory):
     genesis, path, output_path = directory / "genesis.json", directory / "blocks.bin", directory / "rows.jsonl"
     sizes = ["--accounts", 100_000, "--signers", 20_000, "--block-count", 70, "--transactions", 6000]
     run_kiroa("generate", "--genesis", genesis, "--blocks", path, *sizes, "--workload", "uniform")
-    run_shell("ip link set lo up && ip link add bridge0 type bridge && ip address add 10.77.0.100/24 dev bridge0")
+    run_shell("ip link set lo up && ip link add bridge0 type bridge && ip address add 192.0.2.100/24 dev bridge0")
     run_shell("ip link set bridge0 address 02:00:00:00:00:99 up")
     with contextlib.ExitStack() as resources:
         prefixes = {zone: create_zone_namespace(zone, resources) for zone in ZONES}
