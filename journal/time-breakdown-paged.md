@@ -67,6 +67,35 @@ So this time the tail was processor time, not the disks. Even the median replica
 the next one, and the planner then waits for later blocks. The slowest 1% lose a second between execution and the commit. There were 57,307 hedged reads, and a hedge
 repeats a read on a second disk; their cost is not measured. What stands in the way is the slowest machines, whose share of the reads can shrink, but whose hashing and merges cannot.
 
+## Base load at `a83484bb`
+
+EPYC family 25 without AVX-512, and disks of 28,000 to 66,000 reads in a busy second, 47,000 in the median. 200 `uniform` blocks, after [these changes](paged-latency.md).
+
+**The limit** of 57 ms assumes disks of 100,000 reads a second. A partition's 5,200 reads take three median disks 37 ms, which makes it about 77; the block took 96.
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 3 / 3 / 3 | 0 / 41 / 0 / 59 | the client | |
+| assigned | 7 / 9 / 11 | 7 / 11 / 14 | 28 / 35 / 0 / 37 | the assignment, or the run | `shard-12` in 14%; +1 ms |
+| summarized | 8 / 10 / 13 | 9 / 13 / 15 | 82 / 15 / 0 / 3 | the run | `shard-12` in 15%; +2 ms |
+| planned | 17 / 17 / 17 | 19 / 19 / 19 | 14 / 65 / 0 / 21 | the summaries | |
+| verified | 21 / 26 / 28 | 21 / 27 / 29 | 42 / 27 / 0 / 31 | the run | `shard-12` in 16%; +6 ms |
+| prefetched | 50 / 62 / 65 | 52 / 100 / 114 | 3 / 31 / 0 / 65 | the replicas' values | `shard-11` in 10%; +4 ms |
+| executed | 63 / 70 / 70 | 98 / 118 / 119 | 7 / 25 / 0 / 68 | the program and the serial executor | `shard-13` in 20%; +3 ms |
+| collected | 73 / 76 / 82 | 121 / 124 / 134 | 35 / 40 / 0 / 24 | the shards' outputs | `state-13-2` in 24%; +7 ms |
+| staged | 76 / 79 / 89 | 123 / 128 / 144 | 87 / 9 / 1 / 3 | the shards' outputs | `state-7-1` in 31%; +18 ms |
+| logged | 79 / 83 / 97 | 126 / 132 / 157 | 79 / 8 / 0 / 13 | the outputs, or the next block | `state-7-1` in 36%; +24 ms |
+| hashed | 83 / 89 / 106 | 131 / 139 / 175 | 29 / 19 / 0 / 52 | the outputs, or the next block | `state-7-1` in 40%; +29 ms |
+| committed | 93 / 93 / 93 | 156 / 156 / 156 | 0 / 75 / 0 / 25 | the replicas' votes | |
+| result | 96 | 159 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 2 / 48 / 0 / 51; shard: 14 / 29 / 0 / 57; state: 39 / 22 / 2 / 36.
+
+- **The disks stand in the way of 90 / 130 ms.** From the last summary to the last values, 52 ms pass, while the shards mostly wait. Everything after that takes 31 ms. A quarter of the reads are for absent keys.
+- **The tail** is the reads too: in the slowest 1%, the last values took 114 ms instead of 65.
+- **`71430b70` took 115 and 121 ms on the same machines,** so most of the distance from the earlier 260 ms is the machines, not the changes. Likewise it had a p50 of 148 ms at sustained load, where the table above has 491. That figure
+  came from feeders, whose schedule [can have an offset](paged-latency.md).
+
 ## What went wrong in measuring
 
 - The genesis took 353 to over 600 s on these machines, not 180. A row was started before it had ended, which discarded it. `paged.sh` now refuses that.
