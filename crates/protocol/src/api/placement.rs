@@ -89,14 +89,9 @@ impl Placement {
         let median = ranked.get(ranked.len() / 2)?.1;
         let is_fast =
             |it: &&(u16, u32)| f64::from(it.1) >= f64::from(median) * MIN_RELATIVE_CAPACITY;
-        let fast_count = ranked.partition_point(is_fast).max(MIN_SHARD_COUNT);
-        let max_batch_count = batch_count.div_ceil(fast_count);
-        let max_share = max_batch_count * transaction_count.checked_div(batch_count)?;
-        // The block waits for a shard with `max_batch_count` batches anyway, and each further shard can stall.
-        let shard_count = match fast_count < ranked.len() && max_batch_count > 1 {
-            true => batch_count.div_ceil(max_batch_count).max(MIN_SHARD_COUNT),
-            false => fast_count,
-        };
+        let shard_count = ranked.partition_point(is_fast).max(MIN_SHARD_COUNT);
+        let max_share =
+            batch_count.div_ceil(shard_count) * transaction_count.checked_div(batch_count)?;
         (shard_count < ranked.len() && max_share <= self.max_preloaded_transactions as usize)
             .then(|| ranked[..shard_count].iter().map(|it| it.0).collect())
     }
@@ -205,29 +200,13 @@ mod tests {
         let capacities = [100, 50, 120, 100, 87, 100, 88, 100, 100, 100, 100];
         let (placement, shards) = (create_placement(&capacities), Vec::from_iter(0..11));
         let select = |shards, count: usize| placement.select_batch_shards(shards, 11, 11 * count);
-        assert_eq!(select(&shards, 800), Some(vec![2, 0, 3, 5, 7, 8, 9, 10]));
+        assert_eq!(select(&shards, 800), Some(vec![2, 0, 3, 5, 7, 8, 9, 10, 6]));
         assert_eq!(select(&shards, 801), None);
         assert_eq!(select(&shards[..9], 1), Some(vec![2, 0, 3, 5, 7, 8, 6, 4]));
         assert_eq!(select(&shards[..8], 1), None);
         assert_eq!(select(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 99], 1), None);
         let equal = create_placement(&[100; 11]);
         assert_eq!(equal.select_batch_shards(&shards, 11, 11), None);
-    }
-
-    #[test]
-    fn batches_use_the_fewest_shards_that_hold_no_more_each() {
-        let mut capacities = [100; 16];
-        capacities[3] = 50;
-        let (placement, shards) = (create_placement(&capacities), Vec::from_iter(0..16));
-        let count_shards = |count| {
-            placement
-                .select_batch_shards(&shards, count, count)
-                .unwrap()
-        };
-        assert_eq!(
-            [15, 16, 20, 33].map(|it| count_shards(it).len()),
-            [15, 8, 10, 11]
-        );
     }
 
     #[test]
