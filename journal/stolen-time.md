@@ -39,9 +39,11 @@ A cell has p50 / p90 / slowest in ms. In the runs marked †, the host stole ove
 
 The noise exceeds most differences. After the first set I nearly dropped the last two rows, before I saw that their runs had the busiest client. The steps are better evidence:
 in one traced pair, the executor replied 10.5 ms after its last request without a batch and 13.2 with one, and outputs had 5.4 MB instead of 6.5.
-[The final runs](speed-on-separate-machines.md#each-change-by-itself) switch each part off again.
+
+**The last row was a mistake, and is removed** (`rejected/fewest-batch-shards.patch`). Over 1,000 blocks with a busy client, it gave 127 / 496 ms against 142 / 399 for `71430b70`. Alternating runs of 100 blocks then gave
+127 / 298, 147 / 536 and 79 / 302 with it, and 88 / 329, 57 / 173 and 61 / 179 without. My explanation: when every host has two batches, a late upload leaves twice the signatures, and no host is free to help.
 
 At base load on the first set, stolen time and the halved capacity together gave 43 / 54 / 64 and 45 / 58 / 86, against 50 / 64 / 119 and 74 / 98 / 132.
 
-**Cost.** A shard sends two messages a second. Eight shards verify for twice as long as sixteen, so a batch that arrives late delays its block more.
+**Cost.** A shard sends two messages a second. A shard with two batches verifies for twice as long, so a batch that arrives late delays its block more.
 A whole block that needs every shard loses half of one.

@@ -249,7 +249,7 @@ A development build with the same changes took 77, 71 and 69 ms for preloaded bl
 | committed | | | 66 | 43 |
 | result | | | 69 | 44 |
 
-## What stands in the way of twice the limit
+## What stood in the way at `c7bc09df`
 
 The typical peak block is within twice the limit on the first machines, preloaded or whole, and base load is at 2.2 times. No p99 is, and nothing is on the second machines.
 
@@ -264,3 +264,62 @@ The typical peak block is within twice the limit on the first machines, preloade
 4. **One link and one core for the dependent transactions:** 24 ms from the median request's departure to the replies, against a limit of 15. The requests share the link and all end together, so the rules cannot overlap with them.
 5. **At base load,** nine hops and the upload are 13 of the limit's 18 ms. A hop takes 1.4 ms in the median and 2 to 3 for the last of eight.
 6. **Unpaced,** the client's link carries 3.6 Gbit/s. Feeders were not run, because each would first sign all 180 million transactions of a 60 s run.
+
+## After the work before the ordering: `2506b36d`
+
+EPYC family 25, for which the limits are about 55 ms at peak load and 20 at base load, by estimate. A hop was the same as above.
+
+### Peak, preloaded
+
+With IFMA. The median machine had 0.08 s stolen for each second of work, the worst 0.7, and the client 0.37. This build still gave the batches to [the fewest shards](stolen-time.md).
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 2 / 2 / 2 | 550 / 550 / 550 | 19 / 18 / 0 / 63 | the client | |
+| planned | 2 / 2 / 2 | 623 / 623 / 623 | 24 / 34 / 0 / 42 | the summaries | |
+| assigned | 5 / 7 / 7 | 557 / 565 / 565 | 14 / 23 / 0 / 63 | the assignment, or the run | `shard-12` in 22%; +0 ms |
+| summarized | 5 / 7 / 7 | 557 / 607 / 607 | | the run | `shard-12` in 24%; +0 ms |
+| prefetched | 5 / 7 / 7 | 557 / 615 / 615 | 74 / 19 / 0 / 7 | the replicas' values | `shard-12` in 23%; +0 ms |
+| verified | 5 / 8 / 8 | 557 / 653 / 653 | 45 / 26 / 0 / 28 | the run | `shard-12` in 19%; +1 ms |
+| executed | 33 / 36 / 37 | 677 / 688 / 688 | 22 / 28 / 0 / 50 | the program and the serial executor | `shard-3` in 17%; +3 ms |
+| collected | 40 / 44 / 62 | 690 / 692 / 754 | 81 / 12 / 0 / 7 | the shards' outputs | `state-0-2` in 57%; +21 ms |
+| staged | 44 / 50 / 75 | 695 / 699 / 764 | 69 / 6 / 1 / 24 | the shards' outputs | `state-0-2` in 61%; +31 ms |
+| logged | 47 / 58 / 90 | 702 / 705 / 770 | 33 / 9 / 2 / 56 | the outputs, or the next block | `state-0-2` in 62%; +43 ms |
+| committed | 59 / 59 / 59 | 707 / 707 / 707 | 0 / 55 / 0 / 45 | the replicas' votes | |
+| hashed | 49 / 60 / 97 | 703 / 708 / 783 | 18 / 13 / 0 / 68 | the outputs, or the next block | `state-0-2` in 63%; +49 ms |
+| result | 64 | 725 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 6 / 37 / 0 / 57; shard: 23 / 24 / 0 / 53; state: 34 / 20 / 0 / 45.
+
+### Base
+
+`a83484bb`, with AVX2.
+
+| stage | typical: half / 90% / last, ms | slowest 1% | computing / sending / disk / waiting, % | waiting for | usually last; the last node's extra busy time |
+|---|---|---|---|---|---|
+| received | 3 / 3 / 3 | 3 / 3 / 3 | 0 / 34 / 0 / 66 | the client | |
+| assigned | 7 / 8 / 10 | 6 / 9 / 13 | 30 / 37 / 0 / 34 | the assignment, or the run | `shard-15` in 16%; +1 ms |
+| summarized | 7 / 9 / 11 | 8 / 10 / 14 | 83 / 15 / 0 / 2 | the run | `shard-15` in 13%; +1 ms |
+| planned | 14 / 14 / 14 | 17 / 17 / 17 | 16 / 56 / 0 / 28 | the summaries | |
+| prefetched | 13 / 17 / 19 | 14 / 23 / 28 | 76 / 19 / 0 / 5 | the replicas' values | `shard-6` in 16%; +4 ms |
+| verified | 20 / 26 / 29 | 22 / 29 / 32 | 44 / 19 / 0 / 36 | the run | `shard-10` in 11%; +7 ms |
+| executed | 33 / 34 / 34 | 36 / 37 / 58 | 10 / 22 / 0 / 68 | the program and the serial executor | `shard-15` in 28%; +1 ms |
+| collected | 36 / 38 / 40 | 61 / 63 / 67 | 23 / 55 / 0 / 22 | the shards' outputs | `state-0-2` in 30%; +1 ms |
+| staged | 37 / 40 / 42 | 62 / 65 / 71 | 72 / 13 / 1 / 15 | the shards' outputs | `state-0-2` in 31%; +1 ms |
+| logged | 39 / 42 / 46 | 64 / 68 / 75 | 56 / 12 / 1 / 31 | the outputs, or the next block | `state-0-2` in 35%; +3 ms |
+| committed | 44 / 44 / 44 | 68 / 68 / 68 | 0 / 69 / 0 / 31 | the replicas' votes | |
+| hashed | 41 / 44 / 47 | 66 / 73 / 79 | 18 / 20 / 0 / 63 | the outputs, or the next block | `state-0-2` in 43%; +2 ms |
+| result | 47 | 71 | | | |
+
+Over the whole block, up to the last 90%: coordinator: 3 / 52 / 0 / 45; shard: 30 / 23 / 0 / 47; state: 12 / 29 / 0 / 58.
+
+## What stands in the way of twice the limit
+
+The typical preloaded block is within it. No p99 is, and base load is not.
+
+1. **The client's host.** The slowest peak block above reached the leader 550 ms late, because the client awaits its uploads. In twelve runs on one set, the slowest block took 92 and 259 ms in the two runs
+   in which the client had under 0.2 s stolen for each second of work, and 303 to 529 ms in the ten with more. No change of the nodes can hide that. Dedicated cores were not available.
+2. **From the program to the last output: 30 ms.** The serial executor needs 10 ms of one core after the last request; [decoding on a second core](request-templates.md) is not built.
+3. **From the last output to the commit: 22 ms.** It is the second replica of the slowest of four partitions. The median replica has its root 12 ms after the last output.
+4. **Base load gained nothing in the median.** Its blocks are whole, so nothing can precede the ordering. Nine hops and the upload are 13 ms, signatures end 19 ms after the upload without IFMA,
+   and [the client's part](base-load-submission.md) can gain 3 ms at most.
