@@ -11,4 +11,8 @@
 Assuming rules 1 for every runtime was rejected. Another runtime could already schedule versions then, and its directories would no longer open. Nothing in them shows their rules, so
 their first start is still trusted, unless the runtime implements the method.
 
-**Test.** `released_directory_has_the_only_version_that_its_runtime_had`.
+**No complete fix exists.** Such a directory has states and write sets, but no transactions, so no block can be executed again under the program's rules. One that the program's own schedule wrote must open,
+and another schedule can have written the same bytes, for example if the blocks after the change were empty. Refusing every schedule with a change below the stored height would lock out the first kind, and still accept
+a program that has dropped its change. Only the runtime's author knows, and the method is how they say it.
+
+**Tests.** `released_directory_has_the_only_version_that_its_runtime_had`, and `released_directory_takes_the_rules_of_its_first_start` for what remains.

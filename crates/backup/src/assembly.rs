@@ -3,11 +3,16 @@
 //! The target's roots divide the state into *pieces*. Each piece is rebuilt from one supplier and
 //! compared with its root before the next is fetched; after a failure, another supplier is asked.
 
-use std::{collections::VecDeque, ops::RangeInclusive, path::Path};
+use std::{
+    collections::{BTreeSet, HashMap, VecDeque},
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+};
 
 use kiroa_storage::{Progress, Snapshot, SnapshotError, StagedSnapshot, StorageError};
 use kiroa_trie::fold_roots;
-use kiroa_types::{Hash, SubtreeRoot};
+use kiroa_types::{Hash, Header, SubtreeRoot};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -99,17 +104,41 @@ fn is_local_error(error: &BackupError) -> bool {
     )
 }
 
-/// A state that is being assembled in a directory. A later assembly of that state there resumes it.
+/// A state that is being assembled in a directory. A later assembly there resumes it, also at another height.
 pub struct Assembly<'a> {
     sources: &'a [Source],
     target: Target,
     staged: StagedSnapshot,
+    /// The key bytes whose outdated files the log can bring to the target's height.
+    reusable_key_bytes: BTreeSet<u8>,
     /// One for each source.
     log_caches: Vec<LogCache>,
     /// Each with the index of its source and log cache. The first is asked first.
     cursors: VecDeque<(usize, SegmentCursor<'a>)>,
     /// Why some sources have no cursor.
     refusals: Vec<String>,
+}
+
+/// Returns the directory of the copy of the log of `source`, for the chain of `header`.
+fn get_log_directory(directory: &Path, source: &Source, header: &Header) -> PathBuf {
+    let name = Hash::digest_parts(&[&header.version.lineage.0, source.format_name().as_bytes()]);
+    directory.join(format!("{name:.16}"))
+}
+
+/// Lists the key bytes whose outdated files in `staged` one of `sources` can bring to `height`.
+fn list_reusable_key_bytes(
+    staged: &StagedSnapshot,
+    sources: &[Source],
+    height: u64,
+) -> BTreeSet<u8> {
+    let mut results = HashMap::new();
+    BTreeSet::from_iter((0..=u8::MAX).filter(|&key_byte| {
+        staged.read_outdated_header(key_byte).is_some_and(|header| {
+            *results
+                .entry(header.version)
+                .or_insert_with(|| sources.iter().any(|it| it.can_reuse_state(&header, height)))
+        })
+    }))
 }
 
 impl Target {
@@ -154,31 +183,40 @@ impl<'a> Assembly<'a> {
         directory: &Path,
     ) -> Result<Self> {
         let store = create_local_store(runtime.clone(), directory.to_owned())?;
+        if let Ok(stored) = separate_damage(store.read_object::<Target>(TARGET_NAME))? {
+            let (old_header, header) = (stored.body.rooted.header, target.rooted.header);
+            for source in sources {
+                if old_header != header && source.can_reuse_state(&old_header, target.get_height())
+                {
+                    let [old_path, path] =
+                        [old_header, header].map(|it| get_log_directory(directory, source, &it));
+                    // After a failure, that log is fetched again.
+                    fs::rename(old_path, path).ok();
+                }
+            }
+        }
         store.write_object(TARGET_NAME, &target, Vec::new())?;
         let Target {
             rooted,
             runtime: runtime_name,
             rules,
         } = target.clone();
+        let staged =
+            StagedSnapshot::open(directory.join("state"), rooted.header, runtime_name, rules)?;
         let mut assembly = Self {
             sources,
+            reusable_key_bytes: list_reusable_key_bytes(&staged, sources, target.get_height()),
             target,
-            staged: StagedSnapshot::open(
-                directory.join("state"),
-                rooted.header,
-                runtime_name,
-                rules,
-            )?,
+            staged,
             log_caches: Vec::new(),
             cursors: VecDeque::new(),
             refusals: Vec::new(),
         };
         for (source_index, source) in sources.iter().enumerate() {
-            let (name, lineage) = (source.format_name(), rooted.header.version.lineage);
-            let path = directory.join(format!(
-                "{:.16}",
-                Hash::digest_parts(&[&lineage.0, name.as_bytes()])
-            ));
+            let (name, path) = (
+                source.format_name(),
+                get_log_directory(directory, source, &rooted.header),
+            );
             assembly.log_caches.push(LogCache::open(
                 runtime.clone(),
                 path,
@@ -196,6 +234,11 @@ impl<'a> Assembly<'a> {
         Ok(assembly)
     }
 
+    /// Returns whether `key_byte` has a file, which may be outdated.
+    fn has_file(&self, key_byte: u8) -> bool {
+        self.staged.get_root(key_byte).is_some() || self.reusable_key_bytes.contains(&key_byte)
+    }
+
     /// Writes the missing files of `piece` from the first cursor.
     fn write_missing_files(&mut self, piece: &Piece, report_progress: &Progress<'_>) -> Result<()> {
         let (source_index, cursor) = &mut self.cursors[0];
@@ -207,6 +250,14 @@ impl<'a> Assembly<'a> {
             report_progress("rebuilding", key_byte.into(), KEY_BYTE_COUNT as u64);
             if self.staged.get_root(key_byte).is_none() {
                 let read_write_set = |height| log_cache.read_write_set(source, key_byte, height);
+                if self.reusable_key_bytes.remove(&key_byte) {
+                    let Err(error) = self.staged.update_file(key_byte, read_write_set) else {
+                        continue;
+                    };
+                    // A base may need other blocks of the log.
+                    tracing::warn!(%error, "cannot update the key ranges of the earlier run");
+                    self.reusable_key_bytes.clear();
+                }
                 self.staged
                     .write_file(key_byte, cursor.iter_segments(key_byte), read_write_set)?;
             }
@@ -217,10 +268,7 @@ impl<'a> Assembly<'a> {
     /// Completes `piece` from the first cursor. If its root is wrong, it keeps none of its files.
     fn fetch_piece(&mut self, piece: &Piece, report_progress: &Progress<'_>) -> Result<()> {
         loop {
-            let has_earlier_files = piece
-                .key_bytes
-                .clone()
-                .any(|it| self.staged.get_root(it).is_some());
+            let has_earlier_files = piece.key_bytes.clone().any(|it| self.has_file(it));
             self.write_missing_files(piece, report_progress)?;
             if piece.is_staged(&self.staged) {
                 return Ok(());
@@ -266,9 +314,7 @@ impl<'a> Assembly<'a> {
 
     /// Fetches the missing pieces, and returns the snapshot, whose records have the header's state root.
     pub fn fetch_snapshot(mut self, report_progress: &Progress<'_>) -> Result<Snapshot> {
-        let kept_count = (0..=u8::MAX)
-            .filter_map(|it| self.staged.get_root(it))
-            .count();
+        let kept_count = (0..=u8::MAX).filter(|&it| self.has_file(it)).count();
         if kept_count > 0 {
             tracing::info!("resuming with {kept_count} of {KEY_BYTE_COUNT} key ranges");
         }

@@ -1,6 +1,7 @@
-//! Checking that the stored objects of a base have the state root, as a restore does, but without files.
+//! Checking that the stored objects of a base and the log have the state root of a height, as a restore does, but without files.
 
 use std::{
+    cell::Cell,
     collections::{BTreeSet, HashMap},
     num::NonZeroU64,
     sync::{
@@ -33,6 +34,8 @@ const CACHED_LOG_BYTES: usize = 128 << 20;
 struct Task {
     store: Store,
     base: BaseIndex,
+    height: u64,
+    /// The objects between the base and `height`.
     log: BTreeSet<LogName>,
     max_rate: NonZeroU64,
     is_cancelled: Arc<AtomicBool>,
@@ -47,22 +50,26 @@ impl Task {
         Ok((index.headers).swap_remove((height - name.parent_height) as usize))
     }
 
-    /// Brings the segments to the height of the highest, and compares their root with its header.
-    fn check_root(&self) -> Result<()> {
-        let height = self.base.find_highest_height();
+    /// Brings the segments to the height, and compares their root with its header. Returns the number
+    /// of bytes that it has read.
+    fn check_root(&self) -> Result<u64> {
+        let height = self.height;
         let header = self.read_header(height)?.header;
         let (store, base) = (&self.store, &self.base);
         let mut cursor = SegmentCursor::new(Supplier::Base { store, base });
-        let mut log = LogReader::new(store.open_reader(), self.log.clone());
-        let (start, mut byte_count, mut roots) = (Instant::now(), 0, Vec::new());
+        let mut log = LogReader::with_read_ahead(store.open_reader(), self.log.clone());
+        let (start, byte_count, mut roots) = (Instant::now(), Cell::new(0), Vec::new());
+        let limit_rate = |new_bytes: usize| {
+            byte_count.update(|it| it + new_bytes as u64);
+            let seconds = byte_count.get() as f64 / self.max_rate.get() as f64;
+            thread::sleep(Duration::from_secs_f64(seconds).saturating_sub(start.elapsed()));
+        };
         for key_byte in 0..=u8::MAX {
             if self.is_cancelled.load(Relaxed) {
                 return Err(BackupError::NotCovered("the check is cancelled".to_owned()));
             }
             let segments = cursor.iter_segments(key_byte).inspect(|segment| {
-                byte_count += segment.as_ref().map_or(0, |it| it.records.len());
-                let seconds = byte_count as f64 / self.max_rate.get() as f64;
-                thread::sleep(Duration::from_secs_f64(seconds).saturating_sub(start.elapsed()));
+                limit_rate(segment.as_ref().map_or(0, |it| it.records.len()));
             });
             let (mut write_sets, mut cached_bytes) = (HashMap::<u64, Bytes>::new(), 0);
             let read_write_set = |height| {
@@ -70,6 +77,7 @@ impl Task {
                     return Ok(write_set.clone());
                 }
                 let write_set = log.read_write_set(key_byte, height)?;
+                limit_rate(write_set.len() - kiroa_trie::EMPTY_WRITE_SET.len());
                 cached_bytes += write_set.len();
                 if cached_bytes <= CACHED_LOG_BYTES {
                     write_sets.insert(height, write_set.clone());
@@ -85,7 +93,7 @@ impl Task {
             )?);
         }
         match kiroa_trie::fold_roots(&roots) == Ok(header.state_root) {
-            true => Ok(()),
+            true => Ok(byte_count.get()),
             false => Err(BackupError::Invalid(format!(
                 "the records of the base of height {} do not have their root at height {height}",
                 base.height
@@ -97,23 +105,32 @@ impl Task {
 /// A check that runs on a thread of its own, so that the log stays current. Dropping it cancels it.
 pub(crate) struct BaseCheck {
     pub(crate) base: BaseIndex,
-    result: Receiver<Result<()>>,
+    result: Receiver<Result<u64>>,
     is_cancelled: Arc<AtomicBool>,
 }
 
 impl BaseCheck {
-    /// Begins to read `base` at `max_rate` bytes a second. `log` must reach all its segments.
+    /// Begins to bring `base` to `height`, at `max_rate` bytes a second. `log` must reach that height
+    /// from all its segments.
     pub(crate) fn start(
         store: &Store,
         base: BaseIndex,
-        log: BTreeSet<LogName>,
+        height: u64,
+        log: impl Iterator<Item = LogName>,
         max_rate: NonZeroU64,
     ) -> Self {
+        let (first_height, last_height) = (
+            base.height.min(height),
+            base.find_highest_height().max(height),
+        );
+        let log =
+            log.filter(|it| it.parent_height <= last_height && first_height <= it.last_height);
         let (is_cancelled, (sender, result)) = (Arc::<AtomicBool>::default(), mpsc::channel());
         let task = Task {
             store: store.open_reader(),
             base: base.clone(),
-            log,
+            height,
+            log: log.collect(),
             max_rate,
             is_cancelled: is_cancelled.clone(),
         };
@@ -130,8 +147,8 @@ impl BaseCheck {
         }
     }
 
-    /// Returns the result, if the check ends within `timeout`.
-    pub(crate) fn wait_for_result(&self, timeout: Duration) -> Option<Result<()>> {
+    /// Returns the number of bytes that the check has read, or its failure, if it ends within `timeout`.
+    pub(crate) fn wait_for_result(&self, timeout: Duration) -> Option<Result<u64>> {
         match self.result.recv_timeout(timeout) {
             Err(RecvTimeoutError::Timeout) => None,
             result => Some(result.expect("a check does not panic")),

@@ -14,7 +14,7 @@ use crate::{
     error::{MISSING_REASON, Result},
     log::LogName,
     object::report_damage,
-    store::Store,
+    store::{Content, Store},
 };
 
 /// The body of the only object that is replaced. It shows that the end of a log is missing.
@@ -43,9 +43,9 @@ pub(crate) fn is_object_name(name: &str) -> bool {
 pub(crate) struct Catalog {
     pub(crate) log: BTreeSet<LogName>,
     pub(crate) parts: BTreeSet<PartName>,
-    /// By height. A base with a damaged index or a missing part has the description of that.
+    /// By height. A base with a damaged or unreadable index or a missing part has the description of that.
     pub(crate) bases: BTreeMap<u64, Result<BaseIndex, String>>,
-    /// The parts and log objects that the writer cannot read. No height relies on them, but they stay
+    /// The objects that cannot be read. No height relies on them, but they stay
     /// until they are replaced or expire, because the failure may be temporary.
     pub(crate) unreadable_names: BTreeSet<String>,
 }
@@ -56,6 +56,45 @@ pub(crate) fn separate_damage<T>(result: Result<T>) -> Result<Result<T, String>>
         Err(error @ BackupError::Damaged { .. }) => Ok(Err(error.to_string())),
         result => result.map(Ok),
     }
+}
+
+/// Returns the inner error if only the object `name` is unreadable: `read_object` fails before and
+/// after `store` has supplied another object of its history. Any other error is the outer one.
+pub(crate) fn separate_read_failure<T>(
+    store: &Store,
+    name: &str,
+    mut read_object: impl FnMut() -> Result<T>,
+) -> Result<Result<T>> {
+    let is_read_failure = |error: &BackupError| store.find_failed_object(error) == Some(name);
+    let first_error = match read_object() {
+        Err(error) if is_read_failure(&error) => error,
+        result => return result.map(Ok),
+    };
+    // Of three objects, one can be `name`, and another can have failed too.
+    let log_names = list_log(store)?.into_iter().rev().take(2);
+    let names = [Head::NAME.to_owned()]
+        .into_iter()
+        .chain(log_names.map(|it| it.to_string()));
+    for other_name in names.filter(|it| it != name) {
+        match store.read_index::<()>(&other_name) {
+            Ok(_) => {
+                return match read_object() {
+                    Err(error) if !is_read_failure(&error) => Err(error),
+                    result => Ok(result),
+                };
+            }
+            Err(error) if error.is_fatal() => return Err(error),
+            Err(_) => {}
+        }
+    }
+    Err(first_error)
+}
+
+/// Reads the head, or describes why it is missing, damaged or unreadable.
+pub(crate) fn read_head(store: &Store) -> Result<Result<Content<Head>, String>> {
+    let read_object = || separate_damage(store.read_object(Head::NAME));
+    let result = separate_read_failure(store, Head::NAME, read_object)?;
+    Ok(result.unwrap_or_else(|error| Err(error.to_string())))
 }
 
 /// Lists the log objects of `store`.
@@ -108,7 +147,16 @@ impl Catalog {
             }
         }
         for height in heights {
-            let base = separate_damage(catalog.read_base(store, height))?;
+            let name = BaseIndex::format_name(height);
+            let base = match separate_read_failure(store, &name, || {
+                separate_damage(catalog.read_base(store, height))
+            })? {
+                Ok(base) => base,
+                Err(error) => {
+                    catalog.unreadable_names.insert(name);
+                    Err(error.to_string())
+                }
+            };
             catalog.bases.insert(height, base);
         }
         Ok(catalog)
@@ -128,7 +176,7 @@ impl Catalog {
         Ok(base)
     }
 
-    fn is_readable(&self, name: &impl ToString) -> bool {
+    pub(crate) fn is_readable(&self, name: &impl ToString) -> bool {
         self.unreadable_names.is_empty() || !self.unreadable_names.contains(&name.to_string())
     }
 
@@ -149,17 +197,30 @@ impl Catalog {
         self.parts.insert(name);
     }
 
+    /// Records that the index of `base` was written.
+    pub(crate) fn insert_base(&mut self, base: BaseIndex) {
+        (self.unreadable_names).remove(&BaseIndex::format_name(base.height));
+        self.bases.insert(base.height, Ok(base));
+    }
+
     /// Returns whether `name` is one of the parts or log objects.
     pub(crate) fn has_object(&self, name: &str) -> bool {
         LogName::parse(name).is_some_and(|it| self.log.contains(&it))
             || PartName::parse(name).is_some_and(|it| self.parts.contains(&it))
     }
 
-    /// Returns whether `other` has the same names, and its intact bases have the same parts.
+    /// Returns whether `other` has the same names and unreadable indexes, and its intact bases have the
+    /// same parts.
     pub(crate) fn has_equal_objects(&self, other: &Self) -> bool {
         let list_bases = |it: &Self| {
             let get_parts = |base: &Result<BaseIndex, _>| Some(base.as_ref().ok()?.parts.clone());
-            Vec::from_iter(it.bases.iter().map(|(&height, it)| (height, get_parts(it))))
+            Vec::from_iter(it.bases.iter().map(|(&height, base)| {
+                (
+                    height,
+                    get_parts(base),
+                    it.is_readable(&BaseIndex::format_name(height)),
+                )
+            }))
         };
         (&self.log, &self.parts, list_bases(self)) == (&other.log, &other.parts, list_bases(other))
     }
@@ -230,7 +291,7 @@ impl Catalog {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::time::Duration;
 
     use super::*;
@@ -240,7 +301,7 @@ mod tests {
     }
 
     /// Each base has its height and that of its segments, and was completed at its height in seconds.
-    fn create_catalog(log: &[(u64, u64)], bases: &[(u64, u64)]) -> Catalog {
+    pub(crate) fn create_catalog(log: &[(u64, u64)], bases: &[(u64, u64)]) -> Catalog {
         let create_name = |&(parent_height, last_height)| LogName {
             parent_height,
             last_height,

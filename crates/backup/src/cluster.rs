@@ -22,7 +22,7 @@ use kiroa_types::{Hash, Header, Partitioning, Rules, SubtreeRoot};
 use tokio::runtime::Handle;
 
 use crate::{
-    BackupError,
+    BackupError, RunningConfig,
     error::Result,
     log::{KEY_BYTE_COUNT, LogBatch, LogIndex, RootedHeader},
     query_running_config,
@@ -130,7 +130,7 @@ impl ClusterReader {
     }
 
     /// Returns the result of [`query_running_config`].
-    pub fn query_running_config(&self, timeout: Duration) -> Result<ClusterConfig> {
+    pub fn query_running_config(&self, timeout: Duration) -> Result<RunningConfig> {
         let query = query_running_config(self.source.client(), timeout);
         self.runtime.block_on(query)
     }

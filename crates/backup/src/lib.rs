@@ -12,7 +12,7 @@
 //! | `log`, `base`, `catalog` | the kinds of object, and the heights that they cover |
 //! | `cluster`, `schedule` | reading segments, blocks and the rules schedule from a running cluster |
 //! | `writer`, `metrics` | `kiroa backup` |
-//! | `base_check`, `scrubber` | its checks of the stored objects |
+//! | `base_check`, `log_progress`, `scrubber` | its checks of the stored objects |
 //! | `cursor`, `log_reader` | reading the segments and write sets of one key byte |
 //! | `source`, `log_cache`, `assembly` | `kiroa restore` and `kiroa join` |
 //!
@@ -31,6 +31,7 @@ mod http;
 mod lock;
 mod log;
 mod log_cache;
+mod log_progress;
 mod log_reader;
 mod metrics;
 mod object;
@@ -44,7 +45,7 @@ pub use assembly::{Assembly, Selector};
 pub use cluster::ClusterReader;
 pub use error::BackupError;
 pub use metrics::BackupMetrics;
-pub use schedule::query_running_config;
+pub use schedule::{RunningConfig, query_running_config};
 pub use source::{Backup, Source, Target};
 pub use store::Location;
 pub use writer::{BackupOptions, BackupWriter};

@@ -1,6 +1,6 @@
 //! The objects of the log, each with the write sets of consecutive blocks.
 
-use std::fmt;
+use std::{fmt, ops::RangeInclusive};
 
 use bytes::Bytes;
 use kiroa_types::{Header, Rules, SubtreeRoot};
@@ -149,6 +149,27 @@ impl LogBatch {
         }
     }
 
+    /// Returns the object with the headers of `heights`, which this one of `store` must have.
+    pub(crate) fn select_heights(
+        &self,
+        store: &Store,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Self> {
+        let name = self.get_name();
+        let [start, end] =
+            [heights.start(), heights.end()].map(|it| (it - name.parent_height) as usize);
+        let parts = self
+            .chunks
+            .iter()
+            .map(|chunk| Ok(decode_write_sets(store, name, chunk)?[start..end].to_vec()));
+        let body = LogIndex {
+            runtime: self.body.runtime.clone(),
+            rules: self.body.rules.truncate_above(*heights.end()),
+            headers: self.body.headers[start..=end].to_vec(),
+        };
+        Ok(Self::from_parts(body, &parts.collect::<Result<Vec<_>>>()?))
+    }
+
     /// Returns the size of the object.
     pub(crate) fn write_to(&self, store: &Store) -> Result<usize> {
         store.write_object(
@@ -159,13 +180,21 @@ impl LogBatch {
     }
 }
 
-/// Returns the write sets in a `chunk` of the object `name`, if it has one for each block.
-pub(crate) fn decode_write_sets(name: LogName, chunk: &[u8]) -> Option<Vec<Bytes>> {
-    let mut write_sets: Vec<Bytes> = postcard::from_bytes(chunk).ok()?;
+/// Returns the write sets in a `chunk` of the object `name` of `store`, one for each block.
+pub(crate) fn decode_write_sets(store: &Store, name: LogName, chunk: &[u8]) -> Result<Vec<Bytes>> {
+    let mut write_sets = postcard::from_bytes::<Vec<Bytes>>(chunk)
+        .ok()
+        .filter(|it| it.len() as u64 == name.last_height - name.parent_height)
+        .ok_or_else(|| {
+            report_damage(
+                &store.format_path(&name.to_string()),
+                "a chunk lacks a write set",
+            )
+        })?;
     for write_set in write_sets.iter_mut().filter(|it| it.is_empty()) {
         *write_set = Bytes::from_static(&kiroa_trie::EMPTY_WRITE_SET);
     }
-    (write_sets.len() as u64 == name.last_height - name.parent_height).then_some(write_sets)
+    Ok(write_sets)
 }
 
 #[cfg(test)]

@@ -34,36 +34,49 @@ async fn query_node_schedule(client: &Client, node: NodeId) -> Option<NodeSchedu
     })
 }
 
-/// Gives `config` the `schedule` of a node, unless `config` is newer. A schedule that may be
-/// superseded does not get the node's revision, so a restore still compares it with that revision.
-fn apply_node_schedule(config: &mut ClusterConfig, schedule: NodeSchedule) {
-    if schedule.is_current && schedule.revision >= config.revision {
-        (config.rules, config.revision) = (schedule.rules, schedule.revision);
-    } else if schedule.revision > config.revision && config.rules == Rules::default() {
-        config.rules = schedule.rules;
+/// The configuration of a running cluster, as far as a client can learn it.
+pub struct RunningConfig {
+    /// The client's `cluster.toml`, with the `rules` and the `revision` of a node that has a later one.
+    pub config: ClusterConfig,
+    /// The schedule that a node of an older release runs, if it differs from that of `config`, and
+    /// either may be the later one.
+    pub conflicting_rules: Option<Rules>,
+}
+
+impl RunningConfig {
+    fn new(mut config: ClusterConfig, schedule: NodeSchedule) -> Self {
+        let mut conflicting_rules = None;
+        if schedule.is_current && schedule.revision >= config.revision {
+            (config.rules, config.revision) = (schedule.rules, schedule.revision);
+        } else if schedule.revision > config.revision && schedule.rules != config.rules {
+            // The node may have started before or after the revision of `config`.
+            conflicting_rules = Some(schedule.rules);
+        }
+        Self {
+            config,
+            conflicting_rules,
+        }
     }
 }
 
-/// Returns the `cluster.toml` of `client` with the `rules` and the `revision` of the running cluster.
+/// Returns the configuration of the cluster of `client`.
 /// It asks the leader, or else another coordinator or a replica, until `timeout`.
-pub async fn query_running_config(client: &Client, timeout: Duration) -> Result<ClusterConfig> {
+pub async fn query_running_config(client: &Client, timeout: Duration) -> Result<RunningConfig> {
     let start = Instant::now();
     loop {
-        let mut config = client.get_config();
+        let config = client.get_config();
         let leader = client.get_status().await.ok().map(|(index, _)| index);
         if let Some(index) = leader
             && let Some(schedule) = query_node_schedule(client, NodeId::Coordinator(index)).await
         {
-            apply_node_schedule(&mut config, schedule);
-            return Ok(config);
+            return Ok(RunningConfig::new(config, schedule));
         }
         let calls = stream::iter(config.list_state_nodes());
         let calls = calls.map(|node| query_node_schedule(client, node));
         let mut answers = calls.buffer_unordered(CONCURRENT_CALL_COUNT);
         while let Some(answer) = answers.next().await {
             if let Some(schedule) = answer {
-                apply_node_schedule(&mut config, schedule);
-                return Ok(config);
+                return Ok(RunningConfig::new(config, schedule));
             }
         }
         if start.elapsed() >= timeout {

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use crate::{
     BackupError, ClusterReader, Location, Selector,
     base::{BaseIndex, read_first_part},
-    catalog::{Catalog, Head, iter_log_from, separate_damage},
+    catalog::{Catalog, Head, iter_log_from, read_head, separate_damage},
     error::Result,
     log::{LogBatch, LogIndex, LogName, RootedHeader},
     store::Store,
@@ -62,7 +62,7 @@ impl Backup {
     pub fn open(runtime: Handle, location: Location) -> Result<Self> {
         let store = Store::open(runtime, location)?;
         // The head is written after what it covers, so it is read before the rest is listed.
-        let head = separate_damage(store.read_object(Head::NAME))?;
+        let head = read_head(&store)?;
         let chunk = head.as_ref().ok().and_then(|it| it.chunks.first());
         let settings = chunk.map(|it| String::from_utf8_lossy(it).into_owned());
         let catalog = Catalog::load(&store)?;
@@ -226,6 +226,20 @@ impl Backup {
         Err(first_damage.unwrap_or_else(|| self.report_uncovered("that header hash")))
     }
 
+    fn can_reuse_state(&self, header: &Header, height: u64) -> bool {
+        let old_height = header.version.height;
+        let heights = old_height.min(height)..=old_height.max(height);
+        let selector = Selector {
+            height: Some(old_height),
+            header_hash: None,
+        };
+        let mut spans = self.list_covered_heights().into_iter();
+        spans.any(|span| span.contains(&old_height) && span.contains(&height))
+            // Beyond a whole interval between two bases, the nearest base needs less.
+            && self.catalog.bases.range(heights).nth(1).is_none()
+            && self.find_target(selector).is_ok_and(|it| it.rooted.header == *header)
+    }
+
     fn fetch_log(&self, height: u64) -> Result<LogBatch> {
         let mut names = iter_log_from(&self.catalog.log, height)
             .ok_or_else(|| self.report_uncovered(&format!("the block of height {height}")))?;
@@ -295,6 +309,12 @@ impl Source {
             Self::Backup(backup) => backup.find_target(selector),
             Self::Validator(cluster) => find_validator_target(cluster, selector),
         }
+    }
+
+    /// Returns whether its log should bring records of `header` to `height`, instead of fetching them again.
+    pub(crate) fn can_reuse_state(&self, header: &Header, height: u64) -> bool {
+        // A join names its state by a hash, so its repetition has the same one.
+        matches!(self, Self::Backup(backup) if backup.can_reuse_state(header, height))
     }
 
     /// Lists the ways in which this source supplies the state of `height`, beginning with the best.

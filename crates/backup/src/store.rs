@@ -3,13 +3,14 @@
 use std::{
     collections::BTreeMap,
     fmt, fs, io,
+    ops::Range,
     path::{Path, PathBuf},
     str::FromStr,
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use kiroa_types::HistoryId;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, local::LocalFileSystem};
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use crate::{
     download::download_object,
     error::{MISSING_REASON, Result},
     lock::{FileLock, Lease, LocationLock},
-    object::{Chunk, Object, encode_object, find_index_end, report_damage},
+    object::{Object, encode_object, find_index_end, report_damage},
 };
 
 /// Number of objects that are downloaded ahead of a sequential reader.
@@ -423,14 +424,13 @@ impl Store {
         self.decode_object(name, &bytes, length)
     }
 
-    /// Reads one `chunk` of the object `name`, which must not be empty.
-    pub(crate) fn read_chunk(&self, name: &str, chunk: &Chunk) -> Result<Bytes> {
-        let path = name.into();
-        let result = self
-            .runtime
-            .block_on(self.objects.get_range(&path, chunk.offsets.clone()));
-        let bytes = result.map_err(|error| self.convert_read_error(name, error))?;
-        chunk.check_bytes(&self.format_path(name), bytes)
+    /// Reads a range of each of some objects concurrently. No range may be empty.
+    pub(crate) fn read_ranges(&self, ranges: Vec<(String, Range<u64>)>) -> Result<Vec<Bytes>> {
+        let reads = ranges.into_iter().map(async |(name, range)| {
+            let result = self.objects.get_range(&name.as_str().into(), range).await;
+            result.map_err(|error| self.convert_read_error(&name, error))
+        });
+        self.runtime.block_on(future::try_join_all(reads))
     }
 }
 

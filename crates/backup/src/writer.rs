@@ -5,6 +5,7 @@
 //! restorable only what the listing has.
 
 mod integrity;
+mod replay;
 
 use std::{
     collections::BTreeMap,
@@ -14,14 +15,14 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use kiroa_config::ClusterConfig;
 use kiroa_types::Header;
 
+use self::replay::LogChecker;
 use crate::{
-    BackupError, BackupMetrics, ClusterReader, Location,
+    BackupError, BackupMetrics, ClusterReader, Location, RunningConfig,
     base::{BaseIndex, PartName, write_part},
     base_check::BaseCheck,
-    catalog::{Catalog, Head, is_object_name, separate_damage},
+    catalog::{Catalog, Head, is_object_name, read_head},
     cluster::RETRY_INTERVAL,
     error::Result,
     log::RootedHeader,
@@ -44,7 +45,7 @@ pub struct BackupOptions {
     pub max_base_rate: NonZeroU64,
     /// Returns the settings that the head and each base store for a restore, from the running
     /// cluster's configuration and the directory through which it is read.
-    pub format_settings: fn(&ClusterConfig, &Path) -> String,
+    pub format_settings: fn(&RunningConfig, &Path) -> String,
 }
 
 /// A part of a base ends with the piece that reaches this size, or the bytes of one second.
@@ -88,6 +89,7 @@ pub struct BackupWriter {
     confirmed_height: Option<u64>,
     /// Whether the latest base is from another process, and is to be checked.
     should_check_latest_base: bool,
+    log_checker: LogChecker,
     scrubber: Scrubber,
 }
 
@@ -105,7 +107,11 @@ impl BackupWriter {
         );
         let store = Store::create_locked(runtime, location, is_object_name, protocol_version)?;
         store.check_history("the cluster", cluster.get_config().history_id)?;
-        let stored_head = separate_damage(store.read_object::<Head>(Head::NAME))?;
+        let stored_head = read_head(&store)?.ok();
+        let progress_chunk = stored_head.as_ref().and_then(|it| it.chunks.get(1));
+        let progress = progress_chunk.and_then(|it| postcard::from_bytes(it).ok());
+        let log_checker =
+            LogChecker::new(progress.unwrap_or_default(), options.max_base_rate.get());
         let mut writer = Self {
             catalog: Catalog::default(),
             next_listing_at: Instant::now(),
@@ -125,9 +131,18 @@ impl BackupWriter {
             base_checks: BTreeMap::new(),
             confirmed_height: None,
             should_check_latest_base: false,
+            log_checker,
             scrubber: Scrubber::new(options.max_base_rate, options.base_interval),
         };
         writer.reload_catalog()?;
+        // A new process relies on no earlier replay of what the latest height needs, if it can afford one.
+        if let Some(height) = writer
+            .find_latest_base()
+            .map(BaseIndex::find_highest_height)
+            && writer.log_checker.is_replay_due()
+        {
+            writer.log_checker.progress.remove_heights_above(height);
+        }
         writer.update_metrics();
         Ok(writer)
     }
@@ -141,7 +156,8 @@ impl BackupWriter {
     fn find_latest_base(&self) -> Option<&BaseIndex> {
         let span = self.catalog.list_spans().pop()?;
         self.log_end.as_ref()?;
-        self.catalog.iter_bases(&span).next_back()
+        let base = self.catalog.iter_bases(&span).next_back();
+        base.filter(|it| it.find_highest_height() >= self.log_checker.get_min_base_height())
     }
 
     fn format_settings(&self) -> Result<String> {
@@ -151,7 +167,9 @@ impl BackupWriter {
     }
 
     fn write_head(&mut self, head: Head) -> Result<()> {
-        let chunks = vec![self.format_settings()?.into()];
+        let progress = postcard::to_stdvec(&self.log_checker.progress);
+        let progress = progress.expect("stored types have a postcard encoding");
+        let chunks = vec![self.format_settings()?.into(), progress.into()];
         self.store.write_object(Head::NAME, &head, chunks)?;
         (self.head, self.has_head) = (head, true);
         self.update_metrics();
@@ -227,6 +245,7 @@ impl BackupWriter {
         if !self.has_head {
             self.write_head(self.head)?;
         }
+        (self.log_checker.progress).remove_heights_above(parent.get_height());
         let byte_count = batch.write_to(&self.store)?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
         self.catalog.insert_log_object(batch.get_name());
@@ -296,6 +315,7 @@ impl BackupWriter {
     /// Returns whether a base of `height` would be in the last span of the log, and its latest.
     fn is_new_base_height(&self, height: u64) -> bool {
         (self.catalog.list_spans().pop()).is_some_and(|span| span.contains(&height))
+            && height >= self.log_checker.get_min_base_height()
             && self
                 .find_latest_base()
                 .is_none_or(|base| base.height < height)
@@ -304,7 +324,10 @@ impl BackupWriter {
     /// Returns the height of the last unfinished base of the log.
     fn find_resumable_height(&self) -> Option<u64> {
         let last_part_height = self.catalog.parts.last().map(|part| part.base_height);
-        last_part_height.filter(|&height| self.is_new_base_height(height))
+        last_part_height.filter(|&height| {
+            self.is_new_base_height(height)
+                && self.catalog.is_readable(&BaseIndex::format_name(height))
+        })
     }
 
     /// Sets `pending_base` if there is none, and one can be resumed or is due.
@@ -390,7 +413,7 @@ impl BackupWriter {
         self.store
             .write_object(&BaseIndex::format_name(height), &base, Vec::new())?;
         tracing::info!(height, part_count = base.parts.len(), "completed a base");
-        self.catalog.bases.insert(height, Ok(base));
+        self.catalog.insert_base(base);
         (self.pending_base, self.should_check_latest_base) = (None, false);
         self.update_head()
     }
@@ -407,6 +430,8 @@ impl BackupWriter {
             if Instant::now() >= self.next_listing_at {
                 self.reload_catalog()?;
             }
+            // The next head stores its result.
+            self.check_log(Duration::ZERO)?;
             self.advance_log()?;
             self.select_base(self.polled_at.is_some());
         }
@@ -453,9 +478,10 @@ impl BackupWriter {
     }
 
     /// Returns the highest restorable height once the backup has every block that was committed
-    /// before the call, and any base that is due. It also reads a sample of the objects again.
+    /// before the call, and any base that is due. It also reads a sample of the objects again, and
+    /// replays the parts of the log that need it.
     pub fn run_once(&mut self) -> Result<u64> {
-        let height = match self.run_until_current() {
+        let mut height = match self.run_until_current() {
             Err(error) if self.can_free_space(&error) => {
                 tracing::warn!(%error, "deleting expired objects before another attempt");
                 while !self.delete_expired_objects()? {
@@ -469,16 +495,20 @@ impl BackupWriter {
         while !self.scrubber.has_read_sample() {
             is_intact &= self.scrub_object()?;
         }
-        match is_intact {
-            true => Ok(height),
-            false => self.run_until_current(),
+        if !is_intact {
+            height = self.run_until_current()?;
         }
+        self.log_checker.max_height = height;
+        while self.check_log(self.get_log_delay())? {
+            height = self.run_until_current()?;
+        }
+        Ok(height)
     }
 
     /// Keeps the backup current, across failures of the cluster and the store, until an error
     /// [is fatal](BackupError::is_fatal).
     pub fn run_continuously(&mut self) -> BackupError {
-        self.should_check_latest_base = true;
+        (self.should_check_latest_base, self.log_checker.max_height) = (true, u64::MAX);
         loop {
             let error = match self
                 .run_until_current()

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::{
     Layout, Store, StoreError,
     changes::StripeChanges,
-    encoding::{Entry, apply_entries, parse_inverse_entries},
+    encoding::{Entry, apply_entries, check_values, parse_inverse_entries},
     record::{RecordRef, compare_keys, unpack_sorted_records},
     replay::apply_by_stripe,
     shape::PrefixRange,
@@ -223,6 +223,26 @@ impl StoreBuilder {
             self.apply_groups(index, vec![keyed, ranked])
         })?;
         Ok(())
+    }
+
+    /// Fails unless the selected keys have the values that `encoded` states for them: the new ones if
+    /// `is_applied`, and else the old ones. Applying or reverting it would replace wrong values silently.
+    pub fn check_values(
+        &self,
+        encoded: &[u8],
+        is_applied: bool,
+        is_selected: impl Fn(u64) -> bool,
+    ) -> Result<(), StoreError> {
+        check_values(encoded, is_applied, is_selected, |(key, value)| {
+            let index = self.layout.find_stripe(key.get_prefix());
+            let mut loader = self.stripes[index].lock();
+            if matches!(*loader, Loader::Unsorted(_)) {
+                let range = self.layout.get_stripe_range(index);
+                // The loader keeps an error, and then has no record.
+                loader.update_table(range, |_| Ok(())).ok();
+            }
+            matches!(&*loader, Loader::Sorted(table) if table.get_value(key) == value)
+        })
     }
 
     pub(crate) fn apply_groups(

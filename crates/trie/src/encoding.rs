@@ -295,6 +295,27 @@ fn visit_entries<'a>(
     Ok(())
 }
 
+/// Compares the selected entries of `encoded` that have an old value with a version: the base version,
+/// or the resulting one if `is_applied`. `has_record` tells whether it has a record, which may be empty.
+pub(crate) fn check_values(
+    encoded: &[u8],
+    is_applied: bool,
+    is_selected: impl Fn(u64) -> bool,
+    has_record: impl Fn(RecordRef<'_>) -> bool,
+) -> Result<(), StoreError> {
+    visit_entries(encoded, |entry, old_value| {
+        match entry.get_self_contained_change().zip(old_value) {
+            Some(((key, new_value), old_value))
+                if is_selected(entry.prefix)
+                    && !has_record((key, if is_applied { new_value } else { old_value })) =>
+            {
+                Err("the key has another value than the entry states")
+            }
+            _ => Ok(()),
+        }
+    })
+}
+
 /// Parses `encoded`, and returns for each stripe the entries with the selected prefixes.
 pub(crate) fn parse_entries<'a>(
     layout: &Layout,

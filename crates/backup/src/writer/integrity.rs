@@ -7,7 +7,7 @@ use crate::{
     BackupError,
     base::{BaseIndex, PartName},
     base_check::BaseCheck,
-    catalog::{Catalog, Head, separate_damage},
+    catalog::{Catalog, read_head, separate_damage, separate_read_failure},
     error::Result,
     log::LogIndex,
 };
@@ -21,7 +21,7 @@ impl BackupWriter {
         let start = Instant::now();
         self.next_listing_at = start;
         self.store.restore_lock()?;
-        self.has_head = separate_damage(self.store.read_object::<Head>(Head::NAME))?.is_ok();
+        self.has_head = read_head(&self.store)?.is_ok();
         let mut catalog = Catalog::load(&self.store)?;
         if !catalog.has_equal_objects(&self.catalog) {
             let lost_count = self.catalog.log.difference(&catalog.log).count()
@@ -30,12 +30,14 @@ impl BackupWriter {
                 tracing::warn!(lost_count, "objects of the backup are gone");
                 self.metrics.0.lock().error_count += 1;
             }
+            let new_names = (catalog.unreadable_names).difference(&self.catalog.unreadable_names);
+            self.metrics.0.lock().error_count += new_names.count() as u64;
             for cause in catalog.bases.values().filter_map(|it| it.as_ref().err()) {
                 tracing::warn!(cause, "a base is unusable");
             }
             let mut unreadable_names = std::mem::take(&mut self.catalog.unreadable_names);
             unreadable_names.retain(|name| catalog.has_object(name));
-            catalog.unreadable_names = unreadable_names;
+            catalog.unreadable_names.append(&mut unreadable_names);
             self.catalog = catalog;
             self.restart_from_catalog()?;
         }
@@ -44,7 +46,7 @@ impl BackupWriter {
     }
 
     /// Discards all progress that relies on the previous catalog.
-    fn restart_from_catalog(&mut self) -> Result<()> {
+    pub(super) fn restart_from_catalog(&mut self) -> Result<()> {
         (self.log_end, self.pending_base, self.confirmed_height) = (None, None, None);
         self.base_checks.clear();
         (self.polled_at, self.log_current_at) = (None, None);
@@ -63,18 +65,11 @@ impl BackupWriter {
             let name_text = name.to_string();
             let read_index =
                 || separate_damage(self.store.read_listed_object::<LogIndex>(&name_text));
-            let mut result = read_index();
-            if result.is_err() {
-                // This shows that the store answers other reads.
-                separate_damage(self.store.read_object::<Head>(Head::NAME))?.ok();
-                result = read_index();
-            }
-            match result {
-                Err(error) if self.store.find_failed_object(&error).is_some() => {
+            match separate_read_failure(&self.store, &name_text, read_index)? {
+                Err(error) => {
                     self.mark_unreadable(&name_text, &error);
                     continue;
                 }
-                Err(error) => return Err(error),
                 Ok(Ok(batch)) => {
                     batch
                         .body
@@ -99,7 +94,7 @@ impl BackupWriter {
 
     /// Stops relying on the object that `error` reports as damaged or unreadable. Returns whether it
     /// has done so; otherwise the store has failed as a whole, or only once.
-    fn exclude_failed_object(&mut self, error: &BackupError) -> Result<bool> {
+    pub(super) fn exclude_failed_object(&mut self, error: &BackupError) -> Result<bool> {
         let Some(name) = self.store.find_failed_object(error) else {
             return Ok(false);
         };
@@ -123,7 +118,7 @@ impl BackupWriter {
     }
 
     /// Removes `base`, whose records are wrong although their checksums are right.
-    fn discard_base(&mut self, base: &BaseIndex) -> Result<()> {
+    pub(super) fn discard_base(&mut self, base: &BaseIndex) -> Result<()> {
         tracing::warn!(
             height = base.height,
             "discarding a base that has failed its check"
@@ -141,6 +136,12 @@ impl BackupWriter {
         self.reload_catalog()
     }
 
+    /// Begins to check that `base` and the readable log have the state root of `height`.
+    pub(super) fn start_check(&self, base: &BaseIndex, height: u64) -> BaseCheck {
+        let (log, max_rate) = (self.catalog.iter_readable_log(), self.options.max_base_rate);
+        BaseCheck::start(&self.store, base.clone(), height, log, max_rate)
+    }
+
     /// Returns whether `base` has passed its check, which this begins or awaits until the next log
     /// object is due.
     pub(super) fn confirm_base(&mut self, base: &BaseIndex) -> Result<bool> {
@@ -149,19 +150,13 @@ impl BackupWriter {
         }
         let check = self.base_checks.remove(&base.height);
         let check = check.filter(|it| it.base.parts == base.parts);
-        let check = check.unwrap_or_else(|| {
-            let (log, max_rate) = (
-                self.catalog.iter_readable_log().collect(),
-                self.options.max_base_rate,
-            );
-            BaseCheck::start(&self.store, base.clone(), log, max_rate)
-        });
+        let check = check.unwrap_or_else(|| self.start_check(base, base.find_highest_height()));
         let error = match check.wait_for_result(self.get_log_delay()) {
             None => {
                 self.base_checks.insert(base.height, check);
                 return Ok(false);
             }
-            Some(Ok(())) => {
+            Some(Ok(_)) => {
                 // What follows relies on the other objects too.
                 self.confirmed_height = Some(base.height);
                 self.reload_catalog()?;
@@ -218,11 +213,16 @@ impl BackupWriter {
             .retain(|&height, _| Some(height) == pending_height);
         let covered_heights = self.catalog.list_covered_heights();
         let Catalog {
-            log, parts, bases, ..
+            log,
+            parts,
+            bases,
+            unreadable_names,
         } = &mut self.catalog;
         let is_obsolete = |height: &u64, base: &Result<BaseIndex, String>| {
             *height < min_height
-                || base.is_err() && covered_heights.iter().any(|it| it.contains(height))
+                || base.is_err()
+                    && !unreadable_names.contains(&BaseIndex::format_name(*height))
+                    && covered_heights.iter().any(|it| it.contains(height))
         };
         // The indexes go first, so that an interruption leaves no base without its parts.
         let obsolete_bases = bases.iter().filter(|(height, it)| is_obsolete(height, it));

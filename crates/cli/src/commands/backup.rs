@@ -67,7 +67,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         retention: arguments.retention,
         max_base_rate: arguments.max_base_rate,
         format_settings: |config, directory| {
-            let settings = ClusterSettings::from_config(config, directory);
+            let settings = ClusterSettings::from_running_config(config, directory);
             serde_json::to_string(&settings).expect("every field has a JSON representation")
         },
     };

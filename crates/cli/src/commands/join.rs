@@ -47,9 +47,11 @@ fn list_claims(source: &Source) -> Vec<ScheduleClaim> {
     match source {
         Source::Backup(backup) => ScheduleClaim::list_for_backup(backup),
         Source::Validator(cluster) => {
-            let config = cluster.query_running_config(SCHEDULE_TIMEOUT);
-            let rules = config.unwrap_or_else(|_| cluster.get_config()).rules;
-            vec![ScheduleClaim::from_schedule(source.format_name(), rules)]
+            let (rules, conflicting_rules) = match cluster.query_running_config(SCHEDULE_TIMEOUT) {
+                Ok(running) => (running.config.rules, running.conflicting_rules),
+                Err(_) => (cluster.get_config().rules, None),
+            };
+            ScheduleClaim::list_for_cluster(&source.format_name(), rules, conflicting_rules)
         }
     }
 }

@@ -5,6 +5,7 @@ mod integrity;
 mod join;
 mod s3;
 mod schedule;
+mod wrong_log;
 
 use std::{
     fs,

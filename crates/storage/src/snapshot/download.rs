@@ -372,6 +372,7 @@ impl<'a> Spool<'a> {
             layout: layout.map_err(|error| self.report_failure(error))?,
             version: header.version,
             read_write_set,
+            should_check_values: false,
         };
         let result: Result<_> =
             rebuild.write_records(segments, &mut |it| writer.append_records(it));

@@ -24,6 +24,8 @@ pub(super) struct Rebuild<F> {
     pub(super) version: StateVersion,
     /// Returns the partition's encoded write set of a height.
     pub(super) read_write_set: F,
+    /// Whether to refuse a wrong change although a later one replaces it.
+    pub(super) should_check_values: bool,
 }
 
 impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
@@ -84,6 +86,10 @@ impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
         for parent_height in (target..heights.clone().max().unwrap_or(target)).rev() {
             let is_ahead = |prefix| find_height(prefix).is_some_and(|it| it > parent_height);
             let write_set = (self.read_write_set)(parent_height + 1)?;
+            if self.should_check_values {
+                let result = builder.check_values(&write_set, true, is_ahead);
+                result.map_err(StorageError::from)?;
+            }
             let result = builder.undo_at_prefixes(&write_set, is_ahead);
             result.map_err(|error| match kiroa_trie::is_reversible(&write_set) {
                 true => error.into(),
@@ -97,7 +103,13 @@ impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
                 find_height(prefix).is_some_and(|it| it <= applied_height + index as u64)
             };
             let slices = Vec::from_iter(write_sets.iter().map(|it| &it[..]));
-            let result = builder.apply_to_prefixes(&slices, is_behind);
+            let result = match self.should_check_values {
+                false => builder.apply_to_prefixes(&slices, is_behind),
+                true => slices.iter().enumerate().try_for_each(|(index, &slice)| {
+                    builder.check_values(slice, false, |prefix| is_behind(index, prefix))?;
+                    builder.apply_to_prefixes(&[slice], |_, prefix| is_behind(index, prefix))
+                }),
+            };
             result.map_err(StorageError::from)?;
             applied_height += write_sets.len() as u64;
         }

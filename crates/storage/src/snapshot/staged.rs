@@ -1,15 +1,18 @@
 //! A snapshot that is assembled from one file for each first key byte, in any order, and over any
 //! number of processes.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use bytes::Bytes;
 use kiroa_trie::Layout;
 use kiroa_types::{Header, Partitioning, Rules, StateVersion, SubtreeRoot, limits::MAX_PARTITIONS};
 
 use super::{
-    Metadata, Snapshot, SnapshotError, SnapshotFile, check_root, get_partition_path,
-    rebuild::Rebuild, wrap_io, writer::SnapshotWriter,
+    Metadata, Snapshot, SnapshotError, check_root, get_partition_path, rebuild::Rebuild, wrap_io,
+    writer::SnapshotWriter,
 };
 use crate::{RangeRecords, StorageError};
 
@@ -24,13 +27,24 @@ pub struct StagedSnapshot {
     roots: Vec<Option<SubtreeRoot>>,
 }
 
-fn create_rebuild<F>(key_byte: u8, version: StateVersion, read_write_set: F) -> Rebuild<F> {
+fn create_layout(key_byte: u8) -> Layout {
     let partitioning = Partitioning::new(MAX_PARTITIONS).expect("the limit is a power of two");
-    let layout = Layout::new(partitioning, key_byte.into(), STRIPE_COUNT);
+    Layout::new(partitioning, key_byte.into(), STRIPE_COUNT).expect("each key byte is a partition")
+}
+
+fn remove_existing_file(path: &Path) -> Result<(), StorageError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(wrap_io("remove", path)),
+    }
+}
+
+fn create_rebuild<F>(key_byte: u8, version: StateVersion, read_write_set: F) -> Rebuild<F> {
     Rebuild {
-        layout: layout.expect("each key byte is a partition"),
+        layout: create_layout(key_byte),
         version,
         read_write_set,
+        should_check_values: false,
     }
 }
 
@@ -38,8 +52,8 @@ impl StagedSnapshot {
     /// A segment for [`Self::write_file`] has at least this depth.
     pub const SEGMENT_DEPTH: u32 = (MAX_PARTITIONS * STRIPE_COUNT).ilog2();
 
-    /// Opens or creates `directory`. It keeps and hashes the intact files of this snapshot, and
-    /// removes those of another.
+    /// Opens or creates `directory`. It keeps and hashes the intact files of this snapshot. Those
+    /// of another become *outdated* files, from which [`Self::update_file`] can start.
     pub fn open(
         directory: PathBuf,
         header: Header,
@@ -60,7 +74,16 @@ impl StagedSnapshot {
             roots: vec![None; MAX_PARTITIONS],
         };
         for key_byte in 0..=u8::MAX {
-            match staged.hash_file(key_byte) {
+            let path = staged.get_path(key_byte);
+            let root = match Snapshot::open(&path) {
+                Ok(file) if *file.get_metadata() != staged.metadata => {
+                    let result = fs::rename(&path, staged.get_outdated_path(key_byte));
+                    result.map_err(wrap_io("rename", &path))?;
+                    None
+                }
+                result => result.and_then(|it| it.hash_key_byte(key_byte.into())).ok(),
+            };
+            match root {
                 Some(root) => staged.roots[usize::from(key_byte)] = Some(root),
                 None => staged.remove_file(key_byte)?,
             }
@@ -72,11 +95,17 @@ impl StagedSnapshot {
         get_partition_path(&self.directory, key_byte.into())
     }
 
-    fn hash_file(&self, key_byte: u8) -> Option<SubtreeRoot> {
-        let file = SnapshotFile::open(&self.get_path(key_byte)).ok()?;
-        let file = Some(file).filter(|file| file.index.metadata == self.metadata)?;
-        let snapshot = Snapshot::from_files(vec![file]);
-        snapshot.hash_key_byte(key_byte.into()).ok()
+    fn get_outdated_path(&self, key_byte: u8) -> PathBuf {
+        self.get_path(key_byte).with_extension("outdated")
+    }
+
+    /// Returns the header of the outdated file of `key_byte`, if there is one.
+    pub fn read_outdated_header(&self, key_byte: u8) -> Option<Header> {
+        Some(
+            Snapshot::open(&self.get_outdated_path(key_byte))
+                .ok()?
+                .get_header(),
+        )
     }
 
     /// Returns the root of the records in the file of `key_byte`, if there is one.
@@ -87,11 +116,7 @@ impl StagedSnapshot {
     /// Removes the file of `key_byte`, if there is one.
     pub fn remove_file(&mut self, key_byte: u8) -> Result<(), StorageError> {
         self.roots[usize::from(key_byte)] = None;
-        let path = self.get_path(key_byte);
-        match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.map_err(wrap_io("remove", &path)),
-        }
+        remove_existing_file(&self.get_path(key_byte))
     }
 
     /// Writes the missing file of `key_byte` from `segments`, which must cover its keys in order.
@@ -108,17 +133,41 @@ impl StagedSnapshot {
         let root = rebuild.write_records(segments, &mut |it| writer.append_records(it))?;
         writer.finish(self.metadata.clone(), key_byte.into())?;
         self.roots[usize::from(key_byte)] = Some(root);
-        Ok(())
+        Ok(remove_existing_file(&self.get_outdated_path(key_byte))?)
     }
 
-    /// Returns the root that [`Self::write_file`] would get at `version`, but writes nothing.
+    /// Like [`Self::write_file`], with the records of the outdated file of `key_byte` as the segments.
+    pub fn update_file<E: From<StorageError> + From<SnapshotError>>(
+        &mut self,
+        key_byte: u8,
+        read_write_set: impl FnMut(u64) -> Result<Bytes, E>,
+    ) -> Result<(), E> {
+        let outdated = Snapshot::open(&self.get_outdated_path(key_byte))?;
+        let height = outdated.get_header().version.height;
+        let segments = outdated.iter_ranges(create_layout(key_byte)).map(|result| {
+            let (range, records) = result?;
+            Ok(RangeRecords {
+                range,
+                height,
+                records,
+            })
+        });
+        self.write_file(key_byte, segments, read_write_set)
+    }
+
+    /// Returns the root that [`Self::write_file`] would get at `version`, but writes nothing. It also
+    /// refuses a wrong change that a later one replaces, so a right root holds for the heights in between.
     pub fn hash_segments<E: From<StorageError>>(
         key_byte: u8,
         version: StateVersion,
         segments: impl Iterator<Item = Result<RangeRecords, E>>,
         read_write_set: impl FnMut(u64) -> Result<Bytes, E>,
     ) -> Result<SubtreeRoot, E> {
-        create_rebuild(key_byte, version, read_write_set).write_records(segments, &mut |_| Ok(()))
+        let rebuild = Rebuild {
+            should_check_values: true,
+            ..create_rebuild(key_byte, version, read_write_set)
+        };
+        rebuild.write_records(segments, &mut |_| Ok(()))
     }
 
     /// Returns the snapshot, whose records have its header's state root. Every file must exist.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kiroa_client::Client;
-use kiroa_ledger::{Ledger, Transaction};
+use kiroa_ledger::{Ledger, Transaction, decode_timestamp};
 use kiroa_types::{Block, Hash, Rules, RulesDigest, Runtime};
 
 use crate::commands::snapshot::Summary;
@@ -70,11 +70,13 @@ impl TargetArguments {
     }
 }
 
-/// Returns whether `block` has a transaction of rules 2. A chain of rules 1 may commit that as
-/// malformed, but it suggests that the chain has scheduled rules 2.
+/// Returns whether `block` has a transaction of rules 2, such as a timestamp. A chain of rules 1 may
+/// commit that as malformed, but it suggests that the chain has scheduled rules 2.
 pub(super) fn has_version_2_transaction(block: &Block) -> bool {
-    let mut transactions = block.iter_transactions().filter_map(Transaction::parse);
-    transactions.any(|it| it.needs_version_2())
+    block.iter_transactions().any(|bytes| {
+        decode_timestamp(bytes).is_some()
+            || Transaction::parse(bytes).is_some_and(|it| it.needs_version_2())
+    })
 }
 
 impl Target {

@@ -118,7 +118,10 @@ impl Arguments {
             let config = runtime.block_on(query_running_config(source.client(), self.timeout))?;
             let content = serde_json::to_string(&HeaderFile {
                 summary: &summary,
-                settings: Some(ClusterSettings::from_config(&config, &self.directory)),
+                settings: Some(ClusterSettings::from_running_config(
+                    &config,
+                    &self.directory,
+                )),
             })?;
             let path = output.path().to_owned();
             writeln!(output.file, "{content}")

@@ -33,6 +33,21 @@ impl ScheduleClaim {
         }
     }
 
+    /// Lists the claims of `source`, which has read `rules`, and `conflicting_rules` from a node.
+    pub(crate) fn list_for_cluster(
+        source: &str,
+        rules: Rules,
+        conflicting_rules: Option<Rules>,
+    ) -> Vec<Self> {
+        let node_claim = conflicting_rules
+            .map(|it| Self::from_schedule(format!("the node that {source} asked"), it));
+        Vec::from_iter(
+            [Self::from_schedule(source, rules)]
+                .into_iter()
+                .chain(node_claim),
+        )
+    }
+
     /// Lists the claims of the head and the last log object of `backup`. A base may be much older
     /// than the schedule, so its settings have none.
     pub(crate) fn list_for_backup(backup: &Backup) -> Vec<Self> {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use kiroa_backup::RunningConfig;
 use kiroa_config::{ClientRole, Cluster, ClusterConfig, Tuning};
 use kiroa_harness::read_text;
 use kiroa_types::{Hash, Rules};
@@ -25,6 +26,9 @@ pub(crate) struct ClusterSettings {
     /// The whole schedule. A state has only the part up to its height.
     #[serde(default)]
     pub(super) rules: Rules,
+    /// See [`RunningConfig::conflicting_rules`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    conflicting_rules: Option<Rules>,
     origin: Option<Origin>,
 }
 
@@ -52,8 +56,15 @@ impl ClusterSettings {
         Ok(file.settings)
     }
 
-    /// Returns the settings of `config`, which was read through `directory`.
-    pub(crate) fn from_config(config: &ClusterConfig, directory: &Path) -> Self {
+    /// Returns the settings of the `running` cluster, which were read through `directory`.
+    pub(crate) fn from_running_config(running: &RunningConfig, directory: &Path) -> Self {
+        Self {
+            conflicting_rules: running.conflicting_rules.clone(),
+            ..Self::from_config(&running.config, directory)
+        }
+    }
+
+    fn from_config(config: &ClusterConfig, directory: &Path) -> Self {
         let mut tuning = config.tuning.clone();
         tuning.remove_setting(HALT_HEIGHT);
         let records = config.credentials.iter().filter(|(_, it)| !it.is_revoked());
@@ -62,6 +73,7 @@ impl ClusterSettings {
             tuning,
             clients: clients.collect(),
             rules: config.rules.clone(),
+            conflicting_rules: None,
             origin: path::absolute(directory).ok().map(|directory| Origin {
                 directory: directory.display().to_string(),
                 cluster_id: config.cluster_id,
@@ -70,7 +82,7 @@ impl ClusterSettings {
         }
     }
 
-    /// Lists the schedule of these settings of `source`, and that of their origin if this host has a
+    /// Lists the schedules of these settings of `source`, and that of their origin if this host has a
     /// later revision of it.
     pub(super) fn list_claims(&self, source: impl ToString) -> Vec<ScheduleClaim> {
         let later_claim = self.origin.as_ref().and_then(|origin| {
@@ -78,8 +90,9 @@ impl ClusterSettings {
             (config.cluster_id == origin.cluster_id && config.revision > origin.revision)
                 .then(|| ScheduleClaim::from_schedule(&origin.directory, config.rules))
         });
-        let claim = ScheduleClaim::from_schedule(source, self.rules.clone());
-        [claim].into_iter().chain(later_claim).collect()
+        let (rules, conflicting_rules) = (self.rules.clone(), self.conflicting_rules.clone());
+        let claims = ScheduleClaim::list_for_cluster(&source.to_string(), rules, conflicting_rules);
+        claims.into_iter().chain(later_claim).collect()
     }
 }
 

@@ -10,32 +10,41 @@ pub(super) fn corrupt_file(path: &Path) {
 }
 
 /// Lets `change_object` change the body and the chunks of the object at `path`, and corrects its checksums.
-pub(super) fn rewrite_object(path: &Path, change_object: impl FnOnce(&mut Vec<u8>, &mut [u8])) {
+pub(super) fn rewrite_object(
+    path: &Path,
+    change_object: impl FnOnce(&mut Vec<u8>, &mut Vec<Vec<u8>>),
+) {
     let compute_checksum = |parts: &[&[u8]]| kiroa_types::Hash::digest_parts(parts).get_prefix();
     let mut bytes = fs::read(path).unwrap();
     let index_end = 24 + u32::from_le_bytes(bytes[12..16].try_into().unwrap()) as usize;
-    let mut chunks = bytes.split_off(index_end);
+    let chunk_bytes = bytes.split_off(index_end);
     type IndexStart = (kiroa_types::HistoryId, String, Vec<(u32, u64)>);
     let (mut start, body) = postcard::take_from_bytes::<IndexStart>(&bytes[24..]).unwrap();
     let mut body = body.to_vec();
+    let mut rest = &chunk_bytes[..];
+    let lengths = start.2.iter().map(|&(length, _)| length as usize);
+    let mut chunks = Vec::from_iter(lengths.map(|it| rest.split_off(..it).unwrap().to_vec()));
     change_object(&mut body, &mut chunks);
-    let mut rest = &chunks[..];
-    for (length, checksum) in &mut start.2 {
-        *checksum = compute_checksum(&[rest.split_off(..*length as usize).unwrap()]);
-    }
+    start.2 = Vec::from_iter(
+        chunks
+            .iter()
+            .map(|it| (it.len() as u32, compute_checksum(&[it]))),
+    );
     let index = [postcard::to_stdvec(&start).unwrap(), body].concat();
     let numbers = [&bytes[8..12], &(index.len() as u32).to_le_bytes()].concat();
     let checksum = compute_checksum(&[&numbers, &index]).to_le_bytes();
     fs::write(
         path,
-        [&bytes[..8], &numbers, &checksum, &index, &chunks].concat(),
+        [&bytes[..8], &numbers, &checksum, &index, &chunks.concat()].concat(),
     )
     .unwrap();
 }
 
 /// Changes the last record of the part at `path`, with valid checksums, as a lying source would.
 pub(super) fn forge_part(path: &Path) {
-    rewrite_object(path, |_, chunks| *chunks.last_mut().unwrap() ^= 1);
+    rewrite_object(path, |_, chunks| {
+        *chunks.iter_mut().flatten().last().unwrap() ^= 1
+    });
 }
 
 fn truncate_file(path: &Path) {

@@ -237,17 +237,60 @@ fn backup_starts_although_it_cannot_read_the_last_log_object() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unreadable index of an earlier base stops the backup")]
-fn backup_continues_although_it_cannot_read_the_index_of_an_earlier_base() {
+fn backup_and_restore_continue_without_an_unreadable_index_and_keep_its_base() {
+    for name in ["bases/000000000002", "bases/000000000007"] {
+        let fixture = create_backup();
+        let location = get_location(&fixture);
+        back_up_prefix(&fixture, 7, "--base-interval 0s");
+        fixture.submit_prefix(8);
+        let add_fault = |command| inject_read_error(&fixture, command, name);
+        let bases = list_files(&location.join("bases"));
+        run_successfully(&mut add_fault(create_backup_command(&fixture, "--once")));
+        assert_creates_height(add_fault(create_restore_command(&location, "")), 8);
+        assert_refused(
+            &mut add_fault(create_restore_command(&location, "--list")),
+            name,
+        );
+        // The failure was temporary, and has cost no base.
+        assert_eq!(list_files(&location.join("bases")), bases);
+        run_successfully(&mut create_restore_command(&location, "--list"));
+    }
+}
+
+#[test]
+fn backup_writes_a_new_base_if_it_cannot_read_its_only_index() {
     let fixture = create_backup();
-    back_up_prefix(&fixture, 7, "--base-interval 0s");
-    fixture.submit_prefix(8);
-    let backup = create_backup_command(&fixture, "--once");
-    let output = inject_read_error(&fixture, backup, "bases/000000000002").output();
-    assert!(
-        output.unwrap().status.success(),
-        "known issue: an unreadable index of an earlier base stops the backup"
+    fixture.submit_prefix(7);
+    let add_fault = |command| inject_read_error(&fixture, command, "bases/000000000002");
+    run_successfully(&mut add_fault(create_backup_command(&fixture, "--once")));
+    assert_creates_height(
+        add_fault(create_restore_command(&get_location(&fixture), "")),
+        7,
     );
+}
+
+#[test]
+fn backup_and_restore_treat_an_unreadable_head_like_a_damaged_one() {
+    let (fixture, other) = (
+        create_backup(),
+        Fixture::start("dense", "--shards 1 --partitions 1"),
+    );
+    let location = get_location(&fixture);
+    let add_fault = |command| inject_read_error(&fixture, command, "head");
+    let mut foreign_backup = add_fault(other.create_command("backup --once --to"));
+    assert_refused(foreign_backup.arg(&location), "belongs to history");
+
+    fixture.submit_prefix(7);
+    run_successfully(&mut add_fault(create_backup_command(&fixture, "--once")));
+    assert_refused(
+        &mut add_fault(create_restore_command(&location, "--list")),
+        "cannot read",
+    );
+    assert_creates_height(
+        add_fault(create_restore_command(&location, "--height 7 --rules 1")),
+        7,
+    );
+    assert_creates_height(create_restore_command(&location, ""), 7);
 }
 
 #[test]

@@ -164,6 +164,35 @@ fn killed_join_resumes_without_the_pieces_that_it_has() {
 }
 
 #[test]
+fn repeated_restore_brings_the_fetched_ranges_to_the_new_latest_height() {
+    let fixture = Fixture::start(
+        "dense",
+        &format!("--shards 1 --partitions 1 {SMALL_PIECES}"),
+    );
+    let [first_part, last_part] = back_up_in_parts(&fixture, 3);
+    let (location, directory) = (get_location(&fixture), TempDir::new().unwrap());
+    let create_command = || {
+        let mut command = create_restore_command(&location, "--json");
+        command.arg("--dir").arg(directory.path());
+        command
+    };
+    // Each run fails after it has fetched, or updated, the keys of the first part.
+    for height in [5, 6] {
+        back_up_prefix(&fixture, height, "");
+        corrupt_file(&last_part);
+        assert_refused(&mut create_command(), "keeps what has arrived");
+        corrupt_file(&last_part);
+    }
+    back_up_prefix(&fixture, 8, "");
+    corrupt_file(&first_part);
+    let summary = parse_lines(&run_successfully(&mut create_command())).remove(0);
+    assert_eq!(
+        summary["state_root"],
+        fixture.vector.expected[8]["state_root"]
+    );
+}
+
+#[test]
 fn join_continues_from_its_second_validator_after_that_has_dropped_the_blocks() {
     let layout = format!("--shards 1 --partitions 1 {SHORT_LOG}");
     let (silent, mut second) = (

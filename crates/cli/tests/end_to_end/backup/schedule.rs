@@ -223,6 +223,49 @@ fn replay_without_a_header_file_refuses_transactions_of_rules_that_the_cluster_l
     run_successfully(command.args(["--rules", "1"]));
 }
 
+/// Returns the replay of the first blocks of the vector, and then of one with `transactions`.
+fn create_extended_replay(fixture: &Fixture, transactions: &[[u8; 9]]) -> Command {
+    let mut blocks = fixture.vector.blocks[..3].to_vec();
+    let batches = [kiroa_types::encode_batch(transactions)];
+    blocks.push(
+        kiroa_types::Block::from_batches(*fixture.vector.blocks[3].context(), &batches).unwrap(),
+    );
+    let file = encode_block_file(&blocks);
+    create_replay(fixture, &format_lineage_flag(fixture, &blocks), &[&file])
+}
+
+#[test]
+fn replay_without_a_header_file_refuses_a_timestamp_under_rules_1() {
+    let fixture = Fixture::start("dense", LAYOUT);
+    let mut command = create_extended_replay(&fixture, &[kiroa_ledger::encode_timestamp(1)]);
+    assert_refused(
+        &mut command,
+        "the block of height 4 has a transaction of rules 2",
+    );
+    assert_eq!(fixture.get_status()["committed_height"], 0);
+}
+
+/// No replay or restore can serve the first chain, and refuse the second, without its schedule.
+#[test]
+fn chains_with_equal_inputs_differ_in_their_header_hashes_from_a_change_of_the_rules_on() {
+    let statuses = ["1", "1,2@4"].map(|rules| {
+        let fixture = Fixture::start("dense", &format!("{LAYOUT} --rules {rules}"));
+        run_successfully(create_extended_replay(&fixture, &[]).args(["--rules", rules]));
+        fixture.get_status()
+    });
+    for (field, is_equal) in [
+        ("lineage", true),
+        ("state_root", true),
+        ("header_hash", false),
+    ] {
+        assert_eq!(
+            statuses[0][field] == statuses[1][field],
+            is_equal,
+            "{field}"
+        );
+    }
+}
+
 #[test]
 fn replay_without_a_header_file_commits_no_wrong_root_if_the_change_is_at_another_height() {
     let (fixture, mut command) = create_lineage_replay("1,2@10");

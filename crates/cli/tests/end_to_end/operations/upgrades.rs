@@ -184,6 +184,54 @@ fn last_release_upgrades_one_host_at_a_time_and_each_host_can_go_back() {
     );
 }
 
+#[test]
+#[ignore = "needs the program of the last release, which .ci/run builds"]
+fn restore_needs_the_schedule_if_an_outdated_bundle_contradicts_a_node_of_the_last_release() {
+    let (old_program, vector) = (get_program("KIROA_PREVIOUS_PROGRAM"), Vector::load("dense"));
+    let mut init = Command::new(&old_program);
+    (init.args(["init", "--genesis"])).arg(vector.directory.join("genesis.json"));
+    let mut fixture =
+        Fixture::create_with_command(vector, init, "--shards 1 --partitions 1 --rules 1,2@12");
+    let (directory, bundle) = (
+        fixture.cluster.directory.clone(),
+        copy_directory(&fixture, "stale"),
+    );
+    let text = fs::read_to_string(directory.join("cluster.toml")).unwrap();
+    fs::write(
+        directory.join("cluster.toml"),
+        text.replace("1,2@12", "1,2@18"),
+    )
+    .unwrap();
+    run_successfully(&mut create_program_command(
+        &old_program,
+        "cluster update",
+        &directory,
+    ));
+    fixture.supervisor =
+        create_supervisor(&fixture, &old_program, &directory).with_process_groups();
+    fixture.start_all_nodes();
+
+    let build_command = |arguments: &str| {
+        let mut command = create_command(arguments);
+        command.current_dir(fixture.directory.path());
+        command
+    };
+    let files = "--file state.snapshot --header header.json";
+    for arguments in [
+        "backup --once --to backup",
+        &format!("snapshot export {files}"),
+    ] {
+        run_successfully(build_command(arguments).arg("--dir").arg(&bundle));
+    }
+    for arguments in ["restore --from backup", &format!("snapshot import {files}")] {
+        let mut command = build_command(&format!("{arguments} --dir new"));
+        assert_refused(
+            &mut command,
+            "asked has rules 1,2@18; pass the chain's schedule",
+        );
+    }
+}
+
 /// Upgrades a cluster of `old_program` and `old_protocol` under the load of that program's client.
 fn check_upgrade(old_program: &Path, next_program: &Path, old_protocol: u16) {
     let (next_protocol, vector_directory) = (old_protocol + 1, TempDir::new().unwrap());
