@@ -57,6 +57,18 @@ impl Cluster {
             .collect()
     }
 
+    /// Returns whether an interrupted change has left a bundle with an earlier revision.
+    pub fn has_outdated_bundle(&self) -> bool {
+        let directory = self.directory.join(BUNDLES_DIRECTORY);
+        let hosts = self.list_bundle_hosts().into_iter();
+        let clients = (self.config.credentials.iter()).filter(|(_, record)| record.role.is_some());
+        (hosts.map(|host| self.get_host_bundle(&host)))
+            .chain(["client", "query"].map(|name| directory.join(name)))
+            .chain(clients.map(|(name, _)| self.get_client_bundle(name)))
+            .filter_map(|bundle| Self::open(bundle).ok())
+            .any(|bundle| bundle.config.revision < self.config.revision)
+    }
+
     /// Lists the hosts of which this directory holds a node's key.
     pub fn list_keyed_hosts(&self) -> Vec<String> {
         let has_keys = |host: &&str| {

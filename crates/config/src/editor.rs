@@ -86,6 +86,7 @@ impl ClusterEditor {
     /// The next commit completes an interrupted one. The bundles get the revision even if it cannot
     /// issue a missing certificate.
     pub fn commit_changes(mut self) -> Result<Cluster, ConfigError> {
+        self.rotate_superseded_keys()?;
         self.cluster.config.revision += 1;
         let text = self.cluster.config.to_toml();
         ClusterConfig::parse(&text).or_else(|error| reject(error.to_string()))?;

@@ -840,3 +840,47 @@ fn next_change_issues_an_interrupted_client_certificate_but_none_for_a_removed_b
         }
     }
 }
+
+#[test]
+fn older_copy_gives_no_bundle_a_key_that_its_configuration_revokes() {
+    let rotate_keys: Change =
+        |it| (it.list_active_names().iter()).try_for_each(|name| it.rotate_credentials(name));
+    let revoke_keys: Change = |it| {
+        (it.list_active_names().iter()).try_for_each(|name| it.revoke_previous_credentials(name))
+    };
+    for has_own_rotation in [false, true] {
+        let (directory, cluster) = create_cluster();
+        let config_path = directory.path().join("cluster.toml");
+        if has_own_rotation {
+            apply_change(directory.path(), rotate_keys).unwrap();
+            fs::write(&config_path, cluster.config.to_toml()).unwrap();
+        }
+        let older_files = read_credentials(&cluster);
+        let [_, loaded] =
+            [rotate_keys, revoke_keys].map(|it| apply_change(directory.path(), it).unwrap());
+        let valid_certificate = read_certificate(&loaded, "admin");
+        for (path, content) in older_files {
+            fs::write(path, content).unwrap();
+        }
+
+        let key_path = cluster.get_credentials_directory().join("ca.key");
+        let offline_path = directory.path().join("offline.key");
+        fs::rename(&key_path, &offline_path).unwrap();
+        apply_change(directory.path(), |_| Ok(())).unwrap_err();
+        assert_eq!(
+            Cluster::open(directory.path()).unwrap().config,
+            loaded.config
+        );
+        fs::rename(offline_path, key_path).unwrap();
+
+        apply_change(directory.path(), |_| Ok(())).unwrap();
+        let successor = loaded.open_successor().unwrap();
+        let verifier = successor.load_credentials(ADMIN).unwrap();
+        verifier.verify_certificate(&valid_certificate).unwrap();
+        for (&node, address) in &successor.config.nodes {
+            let bundle = Cluster::open(successor.get_host_bundle(&address.host)).unwrap();
+            let credentials = bundle.load_credentials(Identity::Node(node)).unwrap();
+            credentials.check_holder(credentials.holder()).unwrap();
+        }
+    }
+}

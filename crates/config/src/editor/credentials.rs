@@ -177,6 +177,28 @@ impl ClusterEditor {
             .try_for_each(|holder| remove_file(&self.get_client_marker_path(&holder.name)))
     }
 
+    /// Rotates each key that `cluster.toml` revokes in favour of one that another copy of the
+    /// directory issued. No new key of that generation would be valid, and a bundle with a revoked
+    /// key would replace the valid one on its host.
+    pub(super) fn rotate_superseded_keys(&mut self) -> Result<(), ConfigError> {
+        for holder in self.cluster.config.list_holders() {
+            let record = self.get_record(&holder.name);
+            if record.min_key.is_none()
+                || record.generation != record.min_generation
+                || self.is_bundle_absent(&holder)
+            {
+                continue;
+            }
+            let certificate = self.read_certificate(&holder).ok();
+            let stored = certificate.as_ref().and_then(Holder::from_certificate);
+            let is_node = matches!(holder.identity, Identity::Node(_));
+            if stored.map_or(is_node, |it| record.revokes(it.generation, it.key)) {
+                self.rotate_credentials(&holder.name)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Issues the certificates that an interrupted change has recorded in `cluster.toml` only. The
     /// bundle of an added client may have been handed over, so its absence counts only with a marker.
     pub(super) fn issue_missing_certificates(&mut self) -> Result<(), ConfigError> {

@@ -113,6 +113,13 @@ fn complete_replica_change(directory: &Path, config: &ClusterConfig) -> Result<(
 pub(super) async fn wait_for_change(directory: &Path, timeout: Duration) -> Result<()> {
     let client = open_query_client(directory, ClientOptions::default())?;
     let start = Instant::now();
+    // The editor's lock tells an interrupted change from one that is still writing its bundles.
+    if Cluster::open(directory)?.has_outdated_bundle()
+        && let Ok(editor) = open_editor(directory)
+        && Cluster::open(directory)?.has_outdated_bundle()
+    {
+        commit_changes(editor)?;
+    }
     loop {
         let cluster = Cluster::open(directory)?;
         let (config, revision) = (&cluster.config, cluster.config.revision);

@@ -2,11 +2,15 @@
 
 use std::{fs, net::TcpStream};
 
+use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
 use kiroa_types::NodeId;
 
 use super::deployment::Deployment;
-use crate::fixture::{Process, assert_refused, wait_until};
+use crate::{
+    fixture::{Fixture, Process, assert_refused, wait_until},
+    uploads::create_cut_off_bundle,
+};
 
 impl Deployment {
     #[track_caller]
@@ -187,4 +191,48 @@ fn client_with_an_old_bundle_learns_of_moved_and_added_coordinators() {
         deployment.wait_for_commits();
     }
     deployment.verify_results();
+}
+
+#[test]
+fn wait_completes_a_revision_that_an_interruption_kept_from_a_bundle() {
+    let mut deployment = Deployment::start();
+    let host = deployment.format_host(2);
+    let path = (deployment.fixture.cluster.get_host_bundle(&host)).join("cluster.toml");
+    let previous_text = fs::read(&path).unwrap();
+    deployment.run_command("credentials add indexer");
+    fs::write(&path, previous_text).unwrap();
+    deployment.distribute_bundles(|_| true);
+    let mut command = (deployment.fixture).create_command("cluster wait --timeout 1s");
+    assert_refused(&mut command, "wrote revision 2; copy the bundles");
+    deployment.publish_revision();
+    deployment.verify_results();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_asks_a_learned_coordinator_for_its_successor() {
+    let layout = "--shards 1 --partitions 1 --replicas 1 --coordinators 1";
+    let mut fixture = Fixture::start("tiny", layout);
+    let bundle = create_cut_off_bundle(&fixture, &[]);
+    let client = Client::open(bundle, ClientOptions::default()).unwrap();
+    let wait_for_exit = |fixture: &mut Fixture, node| {
+        wait_until("the node exits", || {
+            fixture.supervisor.collect_exits().unwrap();
+            !fixture.supervisor.list_running_nodes().contains(&node)
+        })
+    };
+    fixture.complete_change("add coordinator");
+    fixture.change_cluster("remove coordinator-0");
+    wait_for_exit(&mut fixture, NodeId::Coordinator(0));
+    let blocks = fixture.vector.blocks.clone();
+    client.commit_block(blocks[0].clone()).await.unwrap();
+    fixture.complete_change("add shard");
+    fixture.change_cluster("remove shard-0");
+    wait_for_exit(&mut fixture, NodeId::Shard(0));
+    fixture.complete_change("move state-0-0");
+    fixture.complete_change("add coordinator");
+    (fixture.supervisor.kill_node(NodeId::Coordinator(1))).unwrap();
+    assert_eq!(fixture.find_active_coordinator(), NodeId::Coordinator(2));
+    (fixture.supervisor.start_node(NodeId::Coordinator(1))).unwrap();
+    client.commit_block(blocks[1].clone()).await.unwrap();
+    fixture.assert_height(2);
 }
