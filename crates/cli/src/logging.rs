@@ -3,6 +3,7 @@
 use std::{
     fmt,
     io::{self, IsTerminal, Write},
+    mem::ManuallyDrop,
     sync::OnceLock,
 };
 
@@ -99,11 +100,16 @@ fn open_destination() -> Box<dyn Write> {
 
 /// Writes `error`, if any, as the last line, and lets the queued lines reach their destination.
 pub(crate) fn finish_logging(error: Option<&str>) {
-    if let Some(error) = error {
-        let line = format!("error: {error}\n");
-        open_destination().write_all(line.as_bytes()).ok();
+    let line = error.map_or_else(String::new, |error| format!("error: {error}\n"));
+    match LOG_WRITER.get() {
+        Some(writer) => {
+            writer.write_last_line(line.as_bytes());
+            writer.wait_until_written();
+        }
+        None => {
+            // No other thread can write before the process has ended.
+            let mut destination = ManuallyDrop::new(io::stderr().lock());
+            destination.write_all(line.as_bytes()).ok();
+        }
     }
-    LOG_WRITER
-        .get()
-        .inspect(|writer| writer.wait_until_written());
 }

@@ -76,6 +76,7 @@ fn main() -> ExitCode {
     rustix::thread::disable_transparent_huge_pages(false).ok();
     // Some commands connect to every node. After a failure, they report the lack of descriptors.
     kiroa_node::raise_descriptor_limit().ok();
+    kiroa_node::exit_first_process_on_signal();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.kind() == ErrorKind::DisplayVersion => {

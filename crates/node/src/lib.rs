@@ -39,5 +39,6 @@ pub use log_writer::LogWriter;
 pub use memory_guard::register_memory_release;
 pub use node::{Node, NodeOptions, raise_descriptor_limit, run_node};
 pub use priority::make_thread_urgent;
+pub use signals::exit_first_process_on_signal;
 pub use stopped_peers::is_node_stopped;
 pub use supervisor::{Supervisor, SupervisorOptions, bind_to_parent};

@@ -19,6 +19,13 @@ pub(crate) const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
 
+static STARTED_WRITERS: Mutex<Vec<LogWriter>> = Mutex::new(Vec::new());
+
+/// Waits for the queued lines of every log writer of this process, which is about to be replaced.
+pub(crate) fn flush_log_writers() {
+    (STARTED_WRITERS.lock().iter()).for_each(LogWriter::wait_until_written);
+}
+
 /// Returns the number of lines that the log writers of this process have dropped.
 pub(crate) fn count_dropped_lines() -> u64 {
     DROPPED_LINE_COUNT.load(Ordering::Relaxed)
@@ -29,6 +36,14 @@ struct Queue {
     lines: Vec<Vec<u8>>,
     /// Includes the lines that are being written.
     byte_count: usize,
+    has_last_line: bool,
+}
+
+impl Queue {
+    fn push_line(&mut self, line: &[u8]) {
+        self.byte_count += line.len();
+        self.lines.push(line.to_vec());
+    }
 }
 
 #[derive(Debug, Default)]
@@ -64,7 +79,16 @@ impl LogWriter {
             }
         };
         (thread::Builder::new().name("logging".into())).spawn(write_lines)?;
+        STARTED_WRITERS.lock().push(writer.clone());
         Ok(writer)
+    }
+
+    /// Queues `line` even if the queue is full, and drops all later ones.
+    pub fn write_last_line(&self, line: &[u8]) {
+        let mut queue = self.0.queue.lock();
+        queue.push_line(line);
+        queue.has_last_line = true;
+        self.0.changed.notify_all();
     }
 
     /// Waits up to 1 s until every queued line is written. Call it before the process exits.
@@ -77,11 +101,10 @@ impl LogWriter {
 impl Write for LogWriter {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = self.0.queue.lock();
-        if queue.byte_count + line.len() > MAX_QUEUED_BYTES {
+        if queue.has_last_line || queue.byte_count + line.len() > MAX_QUEUED_BYTES {
             DROPPED_LINE_COUNT.fetch_add(1, Ordering::Relaxed);
         } else {
-            queue.byte_count += line.len();
-            queue.lines.push(line.to_vec());
+            queue.push_line(line);
             self.0.changed.notify_all();
         }
         Ok(line.len())
@@ -117,5 +140,13 @@ mod tests {
         assert!(indexes.is_sorted());
         writer.write_all(b"resumed\n").unwrap();
         assert_eq!(lines.next().unwrap(), "resumed");
+
+        let filler = format!("{:1023}\n", "filler");
+        (0..line_count).for_each(|_| writer.write_all(filler.as_bytes()).unwrap());
+        writer.write_last_line(format!("{:2047}\n", "cause").as_bytes());
+        assert!(lines.by_ref().any(|line| line.starts_with("cause")));
+        writer.write_all(b"late\n").unwrap();
+        writer.write_last_line(b"end\n");
+        assert_eq!(lines.next().unwrap(), "end");
     }
 }

@@ -39,7 +39,7 @@ use crate::{
     reload::{Departure, Reloader},
     rules::OutdatedRules,
     settings::Settings,
-    signals::{StoppingMachine, stop_on_signal},
+    signals::{StoppingMachine, exit_first_process_on_signal, stop_on_signal},
     slow_blocks::SlowBlockLog,
     stopped_peers::report_stopped_nodes,
     supervisor::{bind_to_supervisor, restore_process_name},
@@ -87,6 +87,7 @@ pub fn run_node(
         std::process::abort();
     }));
     restore_process_name();
+    exit_first_process_on_signal();
     bind_to_supervisor()?;
     raise_descriptor_limit().map_err(NodeError::Resource)?;
     let cluster = Cluster::open(directory)?;

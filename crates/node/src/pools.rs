@@ -210,6 +210,7 @@ impl Pools {
                 let disk_count =
                     MAX_DISK_THREAD_COUNT.min(DISK_THREADS_PER_CORE * options.critical_count);
                 add_threads(&pools.disk, "disk", disk_count, critical)?;
+                (pools.disk).submit_task(0, Box::new(kiroa_storage::prepare_read_threads));
                 (LOG_THREAD_COUNT, STATE_BACKGROUND_JOB_COUNT)
             }
             _ => (1, 1),

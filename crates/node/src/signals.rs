@@ -1,6 +1,14 @@
-//! Delays a node's exit until the partitions can continue without it.
+//! The exit after a signal, which a node delays until the partitions can continue without it.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    ffi::c_int,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicI32, Ordering},
+    },
+    time::Duration,
+};
 
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::{Machine, api::Request};
@@ -12,6 +20,81 @@ use tokio::{
 };
 
 use crate::driver::Driver;
+
+const STOP_SIGNALS: [c_int; 2] = [libc::SIGTERM, libc::SIGINT];
+
+/// The last of [`STOP_SIGNALS`] that has arrived, or 0.
+static RECEIVED_SIGNAL: AtomicI32 = AtomicI32::new(0);
+
+fn get_handler(number: c_int) -> libc::sighandler_t {
+    // SAFETY: zeros are a valid `sigaction`, and a call without a new action only writes to it.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(number, std::ptr::null(), &mut action);
+        action.sa_sigaction
+    }
+}
+
+extern "C" fn handle_signal(number: c_int) {
+    RECEIVED_SIGNAL.store(number, Ordering::SeqCst);
+    // Tokio's handler, with which a command stops in its own way, also calls the previous one.
+    if get_handler(number) == handle_signal as *const () as libc::sighandler_t {
+        // SAFETY: the function is async-signal-safe.
+        unsafe { libc::_exit(128 + number) }
+    }
+}
+
+fn install_handlers() {
+    for number in STOP_SIGNALS {
+        if get_handler(number) == libc::SIG_DFL {
+            // SAFETY: the handler calls only async-signal-safe functions.
+            unsafe { libc::signal(number, handle_signal as *const () as libc::sighandler_t) };
+        }
+    }
+}
+
+/// Lets SIGTERM and SIGINT end the first process of a container, which ignores default actions,
+/// until the program handles them itself.
+pub fn exit_first_process_on_signal() {
+    if std::process::id() == 1 {
+        install_handlers();
+    }
+}
+
+fn exit_with_signal(number: c_int) -> ! {
+    // SAFETY: neither call accesses this process's memory, and the default action ends it.
+    unsafe {
+        libc::signal(number, libc::SIG_DFL);
+        libc::raise(number);
+    }
+    // The first process of a container ignores default actions.
+    std::process::exit(0)
+}
+
+/// Ends the process after any earlier or later SIGTERM or SIGINT, which its replacement would forget.
+pub(crate) fn stop_delaying_signals() {
+    for number in STOP_SIGNALS {
+        // SAFETY: the call does not access this process's memory.
+        unsafe { libc::signal(number, libc::SIG_DFL) };
+    }
+    exit_first_process_on_signal();
+    if let number @ 1.. = RECEIVED_SIGNAL.load(Ordering::SeqCst) {
+        exit_with_signal(number);
+    }
+}
+
+/// Returns a future that yields the next SIGTERM or SIGINT. Needs a current tokio runtime.
+pub(crate) fn delay_signals() -> io::Result<impl Future<Output = c_int>> {
+    install_handlers();
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => libc::SIGTERM,
+            _ = interrupt.recv() => libc::SIGINT,
+        }
+    })
+}
 
 /// Unless it is repairing files, a node ends this long after a signal, even if its disk hangs.
 const STOP_TIMEOUT: Duration =
@@ -62,13 +145,9 @@ pub(crate) enum StoppingMachine {
 
 /// Delays SIGTERM and SIGINT until `machine` has stopped. Needs a current tokio runtime.
 pub(crate) fn stop_on_signal(machine: StoppingMachine) -> io::Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    let signal = delay_signals()?;
     tokio::spawn(async move {
-        let number = tokio::select! {
-            _ = terminate.recv() => libc::SIGTERM,
-            _ = interrupt.recv() => libc::SIGINT,
-        };
+        let number = signal.await;
         match machine {
             StoppingMachine::Replica(driver) => {
                 stop_replica(|request| driver.send_request(request, None)).await
@@ -78,13 +157,7 @@ pub(crate) fn stop_on_signal(machine: StoppingMachine) -> io::Result<()> {
                 drop(tokio::time::timeout(STOP_TIMEOUT, response).await);
             }
         }
-        // SAFETY: neither call accesses this process's memory, and the default action ends it.
-        unsafe {
-            libc::signal(number, libc::SIG_DFL);
-            libc::raise(number);
-        }
-        // The first process of a container ignores default actions.
-        std::process::exit(0);
+        exit_with_signal(number);
     });
     Ok(())
 }

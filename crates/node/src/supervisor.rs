@@ -70,6 +70,8 @@ pub(crate) fn restart_process() -> io::Error {
     let arguments = Vec::from_iter(env::args_os().map(convert_text));
     let pointers = arguments.iter().map(|argument| argument.as_ptr());
     let pointers = Vec::from_iter(pointers.chain([std::ptr::null()]));
+    crate::log_writer::flush_log_writers();
+    crate::signals::stop_delaying_signals();
     // SAFETY: the strings outlive the call, and a null pointer ends their list.
     unsafe { libc::execv(path.as_ptr(), pointers.as_ptr()) };
     io::Error::last_os_error()
@@ -319,7 +321,7 @@ impl Drop for Supervisor {
 
 #[cfg(test)]
 mod tests {
-    use std::{io::Write, sync::Barrier};
+    use std::{io::Write, os::unix::process::ExitStatusExt, sync::Barrier};
 
     use super::*;
 
@@ -338,6 +340,43 @@ mod tests {
             eprintln!("{}", restart_process());
             std::process::exit(1)
         })
+    }
+
+    /// Writes each line to standard error after 10 ms.
+    struct SlowDestination;
+
+    impl Write for SlowDestination {
+        fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+            thread::sleep(std::time::Duration::from_millis(10));
+            io::stderr().write(line)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn restart_loses_neither_a_delayed_signal_nor_a_queued_log_line() {
+        if let Some(path) = env::var_os(COUNTER_VARIABLE) {
+            if fs::remove_file(path).is_ok() {
+                let _signal = crate::signals::delay_signals().unwrap();
+                // SAFETY: the handlers only record the signal.
+                unsafe { libc::raise(libc::SIGTERM) };
+                let mut writer = crate::LogWriter::start(SlowDestination).unwrap();
+                writer.write_all(b"restarting\n").unwrap();
+                panic!("{}", restart_process());
+            }
+            return;
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut command = Command::new(env::current_exe().unwrap());
+        command
+            .arg("restart_loses_neither")
+            .env(COUNTER_VARIABLE, file.path());
+        let output = command.output().unwrap();
+        assert_eq!(output.status.signal(), Some(libc::SIGTERM));
+        assert_eq!(output.stderr, b"restarting\n");
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod ring;
 
 use std::{any::Any, io, sync::Arc, time::Duration};
 
+pub use direct::prepare_read_threads;
 pub use file_system::FileDisk;
 pub use memory::MemoryDisk;
 

@@ -36,7 +36,10 @@ pub use base_state::RangeRecords;
 pub use checkpoint::CheckpointProgress;
 pub use config::ReplicaConfig;
 pub use damaged_directory::{DamagedDirectory, LostRange};
-pub use disk::{Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor};
+pub use disk::{
+    Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor,
+    prepare_read_threads,
+};
 pub use divergence::{read_divergence, store_divergence};
 pub use error::StorageError;
 pub use headers::{CommittedHeader, MAX_HEADER_RANGE};

@@ -31,6 +31,14 @@ static READ_THREADS: LazyLock<Result<rayon::ThreadPool, rayon::ThreadPoolBuildEr
             .build()
     });
 
+/// Starts the threads that replace io_uring, if that is unavailable. They inherit the priority of
+/// the caller, and otherwise that of the first reader.
+pub fn prepare_read_threads() {
+    if Ring::take_thread_local().is_err() {
+        LazyLock::force(&READ_THREADS);
+    }
+}
+
 /// Memory for `O_DIRECT` reads.
 #[derive(Default)]
 pub(super) struct AlignedBuffer(Vec<u8>);
