@@ -6,5 +6,7 @@
 - **Fix.** Only a stream's first result from a leader needs a new heartbeat round, which shows that no recovery preceded the stream. Its later requests have `is_continuation`, for which a confirmation from the last second suffices. With 5 ms of latency, the subscriber is now 0 blocks behind.
 - **Tests.** `results_of_a_stream_share_a_heartbeat_round`, `only_a_continuation_uses_an_earlier_confirmation_and_only_a_recent_one`.
 - **Cost.** `GetResultRequest` has one more field. A leader serves its open streams for up to a second after it is cut off. A Rust client of an earlier release still pays a round for each height.
-- **Rejected.** A window of concurrent requests would let one stream occupy all 64 running queries of a coordinator.
-- **Open.** A model-run test of the fix showed that a result below the coordinator's last 256 costs a round trip to a replica, as it did before `23370f6`. With 5 ms of latency, a subscriber that started 300 blocks behind read 55 results a second while 740 committed. `test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result` is expected to fail.
+- **Second find.** A result below the coordinator's last 256 costs a round trip to a replica. With 5 ms of latency, a subscriber that started 300 blocks behind read 55 results a second while 740 committed.
+- **Second fix.** `ReadAhead` requests up to 16 later heights, for `StreamResults` and in the Rust client. A call without a result ends that for 16 heights, so a stream that has caught up makes one further call in 17 at the client, and none at the node.
+  We had rejected this, because one stream could occupy all 64 running queries; the streams of one client now read at most 32 results ahead at a node.
+- **Tests.** `stream_reads_ahead_only_while_it_has_a_backlog`, `result_stream_with_a_backlog_requests_later_heights_before_it_is_polled`. Only the benchmark `test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result` shows the gain of `StreamResults`.

@@ -37,7 +37,7 @@ class ProxiedBundle:
         self.byte_counts = Counter()
         """The forwarded bytes of each node, in both directions."""
         self._bytes_per_second, self._delay_seconds = bytes_per_second, delay_seconds
-        self._stalled_before = -math.inf
+        self._stalled_before = self._closed_before = -math.inf
         config = (self.directory / "cluster.toml").read_text()
         for name, node in tomllib.loads(config)["nodes"].items():
             if name.startswith(name_prefix):
@@ -50,6 +50,10 @@ class ProxiedBundle:
     def stall_connections(self, *, includes_new: bool = False) -> None:
         """Discards all further bytes of the open connections, and optionally of later ones."""
         self._stalled_before = math.inf if includes_new else time.monotonic()
+
+    def close_connections(self) -> None:
+        """Closes each open connection instead of forwarding its next bytes."""
+        self._closed_before = time.monotonic()
 
     def _accept_connections(self, listener: socket.socket, node: str, port: int) -> None:
         with suppress(OSError):
@@ -68,7 +72,7 @@ class ProxiedBundle:
     def _receive_chunks(self, node: str, source: socket.socket, chunks: queue.SimpleQueue) -> None:
         accepted_at = time.monotonic()
         with suppress(OSError):
-            while chunk := source.recv(CHUNK_BYTES):
+            while (chunk := source.recv(CHUNK_BYTES)) and accepted_at > self._closed_before:
                 if accepted_at > self._stalled_before:
                     self.byte_counts[node] += len(chunk)
                     time.sleep(len(chunk) / self._bytes_per_second)

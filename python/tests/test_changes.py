@@ -12,7 +12,8 @@ from functools import partial
 
 import grpc
 import pytest
-from support import reserve_ports, run_command, wait_until
+from proxy import ProxiedBundle
+from support import TIMEOUT_SECONDS, reserve_ports, run_command, wait_until
 
 import kiroa
 from kiroa._cluster import _CHANNEL_OPTIONS, ClusterDirectory
@@ -56,6 +57,60 @@ def test_client_with_an_old_directory_learns_of_a_moved_coordinator(start_cluste
     cluster.start_node("coordinator-0")
     results.append(client.submit_block(dense.blocks[1]))
     dense.assert_results(results, range(1, 3))
+
+
+def test_client_asks_a_learned_coordinator_for_its_successor(start_cluster, dense):
+    cluster = start_cluster(layout="--shards 1 --partitions 1 --replicas 1 --coordinators 1")
+    directory = cluster.copy_client_directory("client")
+    client = cluster.resources.enter_context(kiroa.Client(directory, timeout=TIMEOUT_SECONDS))
+    change_cluster = partial(run_command, "cluster", "--dir", cluster.directory)
+    allocate_port = partial(reserve_ports, 1, cluster.resources)
+    cluster.start_node(change_cluster("add", "coordinator", "--port", allocate_port()))
+    change_cluster("remove", "coordinator-0")
+    cluster.processes["coordinator-0"].wait()
+    results = [client.submit_block(dense.blocks[0])]
+    change_cluster("move", "shard-0", "--port", allocate_port())
+    cluster.processes["shard-0"].wait()
+    cluster.start_node("shard-0")
+    cluster.start_node(change_cluster("move", "state-0-0", "--port", allocate_port()))
+    change_cluster("wait", "--timeout", "120s")
+    cluster.processes["state-0-0"].wait()
+    cluster.start_node(change_cluster("add", "coordinator", "--port", allocate_port()))
+    change_cluster("wait", "--timeout", "120s")
+    cluster.kill_node("coordinator-1")
+    cluster.open_client().wait_until_ready()
+    cluster.start_node("coordinator-1")
+    results.append(client.submit_block(dense.blocks[1]))
+    dense.assert_results(results, range(1, 3))
+
+
+def test_closed_connection_is_not_reported_as_a_lost_leader(start_cluster, dense, monkeypatch):
+    monkeypatch.setattr("kiroa._leader._SILENCE_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr("kiroa._leader._POLL_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    cluster = start_cluster(layout="--shards 1 --partitions 1 --coordinators 2")
+    bundle = ProxiedBundle(cluster, "coordinator")
+    client = cluster.resources.enter_context(
+        kiroa.Client(bundle.directory, timeout=TIMEOUT_SECONDS)
+    )
+    client.submit_block(dense.blocks[0])
+    tracker, verdicts = client._tracker, []
+    poll_node = tracker._poll_node
+
+    def record_verdict(route, stub):
+        status = poll_node(route, stub)
+        is_lost = tracker._is_lost(int(route.node[-1]), time.monotonic())
+        verdicts.append((route.node, status is not None, is_lost))
+        return status
+
+    monkeypatch.setattr(tracker, "_poll_node", record_verdict)
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(next, client.stream_results(2))
+        wait_until("both are polled", lambda: len({it[0] for it in verdicts if it[1]}) == 2)
+        bundle.close_connections()
+        wait_until("both polls fail", lambda: len({it[0] for it in verdicts if not it[1]}) == 2)
+        client.submit_block(dense.blocks[1])
+        assert result.result().header.height == 2
+    assert not any(is_lost for *_, is_lost in verdicts)
 
 
 def test_revoked_client_gets_the_cause_without_retries(start_cluster, tmp_path):

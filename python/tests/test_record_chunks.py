@@ -30,8 +30,8 @@ def open_reader(start_cluster, monkeypatch):
         request_records = reader._request_records
         response_indices = itertools.count()
 
-        def request_and_expire(keys, height):
-            response = request_records(keys, height)
+        def request_and_expire(*arguments):
+            response = request_records(*arguments)
             if next(response_indices) < expiry_count:
                 height = response.header.height
                 for next_height in range(height + 1, height + 9):
@@ -61,3 +61,23 @@ def test_records_of_a_named_height_are_refused_if_it_expires(open_reader):
 def test_latest_records_time_out_if_every_version_expires(open_reader):
     with pytest.raises(kiroa.ClusterTimeoutError, match="1500 keys"):
         open_reader(expiry_count=float("inf"), timeout=5).get_records(KEYS)
+
+
+def test_latest_records_are_read_again_while_a_replica_is_down(start_cluster, monkeypatch):
+    layout = "--shards 1 --partitions 1 --replicas 3"
+    cluster = start_cluster("--set replica.retained_version_count=4", layout=layout)
+    writer, reader = cluster.open_client(), cluster.open_client(role="query")
+    cluster.kill_node("state-0-2")
+    blocks = [kiroa.Block.from_transactions(height, bytes(32), []) for height in range(1, 65)]
+    request_records = reader._request_records
+
+    def request_and_expire(*arguments):
+        response = request_records(*arguments)
+        while blocks:
+            writer.submit_block(blocks.pop(0))
+        return response
+
+    monkeypatch.setattr(reader, "_request_records", request_and_expire)
+    result = reader.get_records(KEYS)
+    assert result.header.height == 64
+    assert [record.key for record in result.records] == KEYS

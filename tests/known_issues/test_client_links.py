@@ -1,16 +1,16 @@
-"""The issue of a result stream with a long round trip."""
+"""The speed of a result stream with a long round trip."""
 
 import time
 from itertools import islice
 
+import pytest
+
 import kiroa
-from expectation import check_goal, expect_known_issue
 
 LATENCY_SECONDS = 0.02
 
 
-# A slower machine only lengthens the stream, so the expected failure is deterministic.
-@expect_known_issue(is_deterministic=True)
+@pytest.mark.benchmark
 def test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result(create_cluster):
     cluster = create_cluster(
         "--shards 1 --partitions 2 --replicas 3 --set storage.is_feed_enabled=true"
@@ -25,4 +25,4 @@ def test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result(c
     assert len(list(islice(client.stream_results(1), len(blocks)))) == len(blocks)
     round_trip_count = (time.monotonic() - start_time) / (2 * LATENCY_SECONDS)
     observation = f"{len(blocks)} results took {round_trip_count:.0f} round trips"
-    check_goal(round_trip_count < len(blocks) / 2, observation)
+    assert round_trip_count < len(blocks) / 2, observation

@@ -27,7 +27,6 @@ DETERMINISTIC_SCRIPTS = [
     "gateway/gateway_refuses_byte_order_mark",
     "gateway/stuck_sweep_blocks_every_lane",
     "history/child_refuses_root_without_error_kind",
-    "libraries/first_process_of_container_ignores_sigterm",
     "libraries/python_gateway_client_raises_key_error_behind_proxy",
 ]
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
@@ -37,14 +36,7 @@ SLOW_SCRIPTS = [
     "preloading/backlog_on_slow_zone_links_stalls_commits",
     "storage/restarted_paged_replica_never_catches_up",
 ]
-# They run in their own mount namespace, so that no mount outlasts them.
-MOUNTING_SCRIPTS = ["membership/power_loss_after_publication_stops_every_node"]
 OTHER_SCRIPTS = [
-    "clients/clients_never_ask_learned_coordinators_for_others",
-    "clients/key_replacement_deposes_healthy_leader",
-    "clients/python_get_records_times_out_with_one_replica_down",
-    "clients/rival_of_committed_block_is_reported_as_unknown_version",
-    "clients/rust_client_cannot_speculate_on_preloaded_proposal_after_restart",
     "commands/gateway_blames_mempool_for_lost_quorum",
     "commands/top_counts_idle_spare_as_unhealthy",
     "commands/tutorial_restart_does_not_wait_for_gateway",
@@ -68,9 +60,7 @@ OTHER_SCRIPTS = [
     "libraries/gateway_never_closes_connection_with_unread_response",
     "libraries/openapi_declares_unsigned_integers_as_signed",
     "libraries/oversized_submission_is_reported_as_unavailable",
-    "libraries/read_threads_inherit_niceness_of_first_query",
     "membership/decrease_selects_voter_with_higher_min_tolerance",
-    "membership/interrupted_wait_leaves_bundles_outdated",
     "membership/leader_with_older_config_demotes_nobody",
     "membership/move_stalls_blocks_until_shards_have_the_change",
     "membership/overlapping_moves_put_majority_in_one_zone",
@@ -79,9 +69,7 @@ OTHER_SCRIPTS = [
     "membership/replica_with_hung_load_is_never_demoted",
     "membership/split_drops_proofs_of_retained_heights",
     "membership/split_with_lagging_children_never_ends",
-    "membership/stopped_node_logs_other_lines_after_the_cause",
     "membership/up_never_restarts_emptied_parent",
-    "operations/older_directory_issues_revoked_keys",
     "storage/large_block_exceeds_memory_limit",
     "storage/replica_with_hung_reads_keeps_its_vote",
     "storage/transfer_on_slow_link_repeats_its_pieces",
@@ -93,7 +81,7 @@ def list_cases() -> list:
         mark = expect_known_issue(is_deterministic=name in DETERMINISTIC_SCRIPTS)
         return pytest.param(name, marks=[mark, *marks])
 
-    names = sorted(DETERMINISTIC_SCRIPTS + MOUNTING_SCRIPTS + OTHER_SCRIPTS)
+    names = sorted(DETERMINISTIC_SCRIPTS + OTHER_SCRIPTS)
     slow_cases = [create_case(name, pytest.mark.benchmark) for name in SLOW_SCRIPTS]
     return [*map(create_case, names), *slow_cases]
 
@@ -102,7 +90,6 @@ def list_cases() -> list:
 def test_script_shows_no_bug(name, resources):
     path = SCRIPT_DIRECTORY / f"{name}.py"
     assert path.is_file()
-    prefix = ["unshare", "--mount"] if name in MOUNTING_SCRIPTS else []
     timeout_seconds = SLOW_TIMEOUT_SECONDS if name in SLOW_SCRIPTS else TIMEOUT_SECONDS
     variables = {
         "KIROA_BASE_PORT": str(reserve_ports(PORT_COUNT, resources)),
@@ -111,7 +98,7 @@ def test_script_shows_no_bug(name, resources):
         "TMPDIR": resources.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)),
     }
     try:
-        command = [*prefix, sys.executable, path]
+        command = [sys.executable, path]
         status, output = run_process_group(command, timeout_seconds, **variables)
     except subprocess.TimeoutExpired:
         pytest.skip(f"{name} did not end within {timeout_seconds} s")

@@ -9,6 +9,7 @@ mod convert;
 mod diagnostics;
 mod error;
 mod history;
+mod read_ahead;
 mod tolerance;
 
 pub use compression::ReceiptsEncoding;
@@ -16,6 +17,7 @@ pub use convert::{parse_hash, parse_required};
 pub use diagnostics::{format_stage, parse_stage};
 pub use error::{ERROR_TRAILER, RETRYABLE_TRAILER, decode_status, encode_status};
 pub use history::{HISTORY_HEADER, HistoryInterceptor, check_history_header};
+pub use read_ahead::ReadAhead;
 pub use tolerance::{TOLERANCE_HEADER, ToleranceBound};
 
 /// The code generated from `proto/kiroa/v1/kiroa.proto`.

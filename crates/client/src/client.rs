@@ -345,6 +345,11 @@ impl Client {
         }
     }
 
+    /// Makes the next call open a new connection. A channel can fail several calls with one that is closing.
+    pub(crate) fn discard_channel(&self, node: NodeId, connection: Connection) {
+        self.shared.channels.lock().remove(&(node, connection));
+    }
+
     fn get_cached_channel(
         &self,
         node: NodeId,

@@ -1,6 +1,10 @@
 //! Learning of coordinators that the client's directory lacks (journal/coordinator-discovery.md).
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use kiroa_api::proto::{self, diagnostics_client::DiagnosticsClient};
@@ -34,6 +38,16 @@ fn parse_coordinators(list: proto::CoordinatorList) -> Option<Coordinators> {
 }
 
 impl Client {
+    /// Lists the nodes of the directory, and the coordinators that this client has learned of.
+    fn list_known_nodes(&self) -> Vec<NodeId> {
+        let coordinators = self
+            .list_coordinators()
+            .into_iter()
+            .map(NodeId::Coordinator);
+        let nodes = coordinators.chain(self.get_config().list_nodes());
+        Vec::from_iter(BTreeSet::from_iter(nodes))
+    }
+
     async fn fetch_coordinators(&self, node: NodeId) -> Option<()> {
         let mut service =
             DiagnosticsClient::new(self.connect_node(node, Connection::Control).ok()?);
@@ -53,7 +67,7 @@ impl Client {
         if answer.as_ref().is_ok_and(|(_, status)| status.is_active) {
             return answer;
         }
-        let nodes = self.get_config().list_nodes().into_iter();
+        let nodes = self.list_known_nodes().into_iter();
         join_all(nodes.map(|node| self.fetch_coordinators(node))).await;
         let current = self.shared.directory.get_revision();
         match current.coordinators.addresses == previous.coordinators.addresses {
@@ -70,7 +84,7 @@ impl Client {
         loop {
             sleep(ROUND_INTERVAL).await;
             if is_leader_lost() {
-                let mut nodes = self.get_config().list_nodes();
+                let mut nodes = self.list_known_nodes();
                 nodes.shuffle(&mut rand::rng());
                 nodes.truncate(ROUND_NODE_COUNT);
                 join_all(nodes.into_iter().map(|node| self.fetch_coordinators(node))).await;

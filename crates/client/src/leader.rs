@@ -40,6 +40,10 @@ const MAX_STANDBY_LATENCY: Duration = Duration::from_millis(100);
 /// The coordinators whose last poll failed or is overdue.
 type LostCoordinators = Mutex<BTreeSet<NodeId>>;
 
+fn is_connection_failure(cause: &ClientError) -> bool {
+    matches!(cause, ClientError::Call { .. }) && cause.is_retryable()
+}
+
 /// Sleeps for `duration` of time in which this task's timers were not late.
 async fn sleep_punctually(duration: Duration) {
     let (step, mut remaining) = (POLL_INTERVAL / 2, duration);
@@ -106,17 +110,26 @@ impl Client {
             }
             self.poll_status(index, Connection::Bulk(1)).await.ok()
         };
+        // A healthy node's connection ends with a revoked key or at a proxy, so only the failure of
+        // a new one is evidence.
+        let poll = async {
+            match self.poll_status(index, Connection::Control).await {
+                Err(cause) if is_connection_failure(&cause) && !lost.lock().contains(&node) => {
+                    self.discard_channel(node, Connection::Control);
+                    self.poll_status(index, Connection::Control).await
+                }
+                result => result,
+            }
+        };
         let result = tokio::select! {
             biased;
-            result = self.poll_status(index, Connection::Control) => result,
+            result = poll => result,
             Some(status) = repeat_poll => Ok(status),
             result = detect_silence => result,
         };
         let result = result.and_then(|status| self.check_records(status));
         match &result {
-            Err(cause @ ClientError::Call { .. }) if cause.is_retryable() => {
-                lost.lock().insert(node)
-            }
+            Err(cause) if is_connection_failure(cause) => lost.lock().insert(node),
             _ => lost.lock().remove(&node),
         };
         if let Ok(ClusterStatus {

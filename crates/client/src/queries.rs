@@ -1,11 +1,14 @@
 //! Queries of committed results and records.
 
 use futures::{Stream, stream};
-use kiroa_api::proto;
+use kiroa_api::{ReadAhead, proto};
 use kiroa_protocol::api::{ApiError, BlockResult, Record};
 use kiroa_types::{Hash, Header, Key, RuntimeDescription, StateVersion, Value};
 
-use crate::{Client, ClientError, client::Connection, error::parse_response, leader::Leader};
+use crate::{
+    Client, ClientError, client::Connection, error::parse_response, leader::Leader,
+    task::start_task,
+};
 
 /// Converts `message` and checks that it is the result of `height` with matching receipts.
 pub(crate) fn parse_result(
@@ -117,15 +120,25 @@ impl Client {
         start_height: u64,
     ) -> impl Stream<Item = Result<BlockResult, ClientError>> + use<> {
         stream::unfold(
-            (self.clone(), start_height, None::<StateVersion>, None),
-            |(client, height, parent, mut source)| async move {
+            (
+                self.clone(),
+                start_height,
+                None::<StateVersion>,
+                None,
+                ReadAhead::default(),
+            ),
+            |(client, height, parent, mut source, mut read_ahead)| async move {
                 let request = proto::GetResultRequest {
                     height,
                     is_waiting: true,
                     is_every_replica_required: true,
                     ..Default::default()
                 };
-                let result = match client.request_result(request, &mut source).await {
+                let result = match read_ahead.take_result().await {
+                    Some(result) => Ok(result),
+                    None => client.request_result(request, &mut source).await,
+                };
+                let result = match result {
                     Ok(BlockResult { header, .. })
                         if let Some(version) = parent
                             && version.derive_child(&header.block_hash) != header.version =>
@@ -141,9 +154,24 @@ impl Client {
                     }
                     result => result,
                 };
+                let start_call = |height| {
+                    let request = proto::GetResultRequest {
+                        height,
+                        is_waiting: false,
+                        ..request
+                    };
+                    let client = client.clone();
+                    Some(start_task(async move {
+                        client.request_result(request, &mut { source }).await.ok()
+                    }))
+                };
+                match result {
+                    Ok(_) => read_ahead.start_calls(height, start_call),
+                    Err(_) => read_ahead = ReadAhead::default(),
+                }
                 let next_height = height.saturating_add(result.is_ok().into());
                 let parent = result.as_ref().map_or(parent, |it| Some(it.header.version));
-                Some((result, (client, next_height, parent, source)))
+                Some((result, (client, next_height, parent, source, read_ahead)))
             },
         )
     }

@@ -342,27 +342,21 @@ impl Client {
             if self.start_sender().is_some_and(|sender| sender.is_uploading(height)))
     }
 
-    /// As [`Self::prepare_block`], for a final block. Its preloaded batches stay available, so a
-    /// failed shard costs one upload instead of the whole block.
-    pub(crate) async fn prepare_final_block(
+    /// Returns the form in which `submission` goes to the coordinator, after starting any uploads.
+    /// Its preloaded batches stay available until its height commits, so a failed shard costs one
+    /// upload, also while the coordinator executes a descendant.
+    pub(crate) async fn prepare_block(
         &self,
         submission: &Submission,
     ) -> Result<proto::Block, ApiError> {
-        let Submission { block, references } = submission;
-        let references = references.as_ref().filter(|it| !it.is_empty());
-        let Some((sender, references)) = self.start_sender().zip(references) else {
-            return Ok(self.prepare_block(submission).await);
-        };
-        let (context, runs) = (*block.context(), sender.hold_batches(block, references)?);
-        Ok(BlockContent::Manifest { context, runs }.into())
-    }
-
-    /// Returns the form in which `submission` goes to the coordinator, after starting any uploads.
-    pub(crate) async fn prepare_block(&self, submission: &Submission) -> proto::Block {
         let (block, sender) = (&submission.block, self.start_sender());
         let context = *block.context();
         if let Some(batches) = submission.references.clone() {
-            return BlockContent::Preloaded { context, batches }.into();
+            let Some(sender) = sender.filter(|_| !batches.is_empty()) else {
+                return Ok(BlockContent::Preloaded { context, batches }.into());
+            };
+            let runs = sender.hold_batches(block, &batches)?;
+            return Ok(BlockContent::Manifest { context, runs }.into());
         }
         let manifest = match (sender, sender.and_then(|it| it.find_manifest(block))) {
             (Some(sender), None) if block.as_bytes().len() >= MIN_UPLOADED_BYTES => {
@@ -370,10 +364,10 @@ impl Client {
             }
             (_, manifest) => manifest,
         };
-        match manifest {
+        Ok(match manifest {
             Some(runs) => BlockContent::Manifest { context, runs }.into(),
             None => submission.encode_whole(),
-        }
+        })
     }
 }
 

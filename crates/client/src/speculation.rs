@@ -43,7 +43,7 @@ impl Client {
     ) -> Result<BlockResult, ClientError> {
         let submission = submission.into();
         submission.check_references(&self.shared.block_jobs).await?;
-        let mut content = self.prepare_block(&submission).await;
+        let mut content = self.prepare_block(&submission).await?;
         loop {
             let request = &proto::SpeculateRequest {
                 block: Some(content.clone()),

@@ -281,7 +281,7 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
         }
         let is_preloaded = submission.references.is_some()
             || (self.client.start_sender()).is_some_and(|it| it.find_manifest(block).is_some());
-        let content = self.client.prepare_final_block(&submission).await?;
+        let content = self.client.prepare_block(&submission).await?;
         self.pending_bytes += block.as_bytes().len();
         self.pending.push_back(PendingBlock {
             content,

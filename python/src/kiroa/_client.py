@@ -200,7 +200,7 @@ class Client:
         lineage = parent.lineage if parent else None
         request = proto.SpeculateRequest(block=content, parent_lineage=lineage)
         _, response = self._tracker.call_leader(
-            lambda stub: stub.Speculate.future(request), is_busy_retried=False
+            lambda stub: stub.Speculate.future(request), final_kind="busy"
         )
         return parse_block_result(response, block)
 
@@ -310,7 +310,9 @@ class Client:
         """
         yield from stream_changes(self._cluster, start_height, self._timeout)
 
-    def _request_records(self, keys: Sequence[bytes], height: int | None) -> RecordSet:
+    def _request_records(
+        self, keys: Sequence[bytes], height: int | None, final_kind: str | None = None
+    ) -> RecordSet:
         request = proto.GetRecordsRequest(keys=keys, height=height)
         min_height = self.acknowledged_height if height is None else 0
 
@@ -320,16 +322,18 @@ class Client:
             return _report_deposed_coordinator() if is_outdated else None
 
         _, response = self._tracker.call_leader(
-            lambda stub: stub.GetRecords.future(request), find_problem
+            lambda stub: stub.GetRecords.future(request), find_problem, final_kind=final_kind
         )
         return parse_records(response, request)
 
     def _request_chunks(self, keys: Sequence[bytes], height: int | None) -> RecordSet:
         first = self._request_records(keys[:_MAX_QUERY_KEYS], height)
         header, records = first.header, first.records
+        # While a replica is silent, an expired version counts as unavailable.
+        final_kind = "partition_unavailable" if height is None else None
         for index in range(_MAX_QUERY_KEYS, len(keys), _MAX_QUERY_KEYS):
             chunk = keys[index : index + _MAX_QUERY_KEYS]
-            records += self._request_records(chunk, header.height).records
+            records += self._request_records(chunk, header.height, final_kind).records
         return RecordSet(header, records)
 
     def _request_latest_chunks(self, keys: Sequence[bytes]) -> RecordSet:
@@ -339,7 +343,7 @@ class Client:
             try:
                 return self._request_chunks(keys, None)
             except ApiError as error:
-                if error.kind != "not_retained":
+                if error.kind not in ("not_retained", "partition_unavailable"):
                     raise
                 if time.monotonic() >= deadline:
                     raise ClusterTimeoutError(

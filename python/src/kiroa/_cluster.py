@@ -295,7 +295,8 @@ class ClusterDirectory:
         return [node for node in nodes if node.startswith("coordinator-")]
 
     def list_nodes(self) -> list[str]:
-        return list(self._get_revision().addresses)
+        """Lists the directory's nodes, and the coordinators that this client has learned of."""
+        return list(self._get_revision().addresses | self._get_later_coordinators())
 
     def _get_later_coordinators(self) -> dict[str, tuple[str, int]]:
         number, addresses = self._reported_coordinators

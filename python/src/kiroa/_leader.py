@@ -69,7 +69,7 @@ class _PendingCall:
 
 
 class RetryableError(Exception):
-    """One attempt failed, and the next may succeed. A "busy" refusal is its `__cause__`."""
+    """One attempt failed, and the next may succeed. A refusal is its `__cause__`."""
 
 
 def is_run_unavailable(error: BaseException) -> bool:
@@ -91,7 +91,7 @@ class LeaderTracker:
     def __init__(self, cluster: ClusterDirectory, timeout: float) -> None:
         self._timeout = timeout
         self._cluster = cluster
-        # The start of each coordinator's unanswered poll; minus infinity after a failed one.
+        # The start of each coordinator's unanswered poll; minus infinity after two failed ones.
         self._silent_since: dict[str, float] = {}
         self.is_submitting = False
         """Only a client that submits blocks reports a lost leader to the standbys."""
@@ -240,6 +240,7 @@ class LeaderTracker:
 
     def _poll_node(self, route: Route, stub: CoordinatorStub) -> proto.ClusterStatus | None:
         node, status, started_at = route.node, None, time.monotonic()
+        has_failed_before = node in self._silent_since
         self._silent_since.setdefault(node, started_at)
         try:
             status = stub.GetStatus(proto.GetStatusRequest(), timeout=_POLL_TIMEOUT_SECONDS)
@@ -252,10 +253,12 @@ class LeaderTracker:
             status, cause = None, refusal
         if self._cluster.is_revoked(route):
             status, cause = None, CallError(node, grpc.StatusCode.UNAVAILABLE, "it is revoked")
-        if isinstance(cause, CallError) and cause.is_retryable:
-            self._silent_since[node] = -math.inf
-        else:
+        # A healthy node's connection ends with a revoked key or at a proxy, so only the failure of
+        # a new one is evidence.
+        if not (isinstance(cause, CallError) and cause.is_retryable):
             del self._silent_since[node]
+        elif has_failed_before:
+            self._silent_since[node] = -math.inf
         with self._condition:
             # A failure can be stale: a channel repeats its last error until it has reconnected.
             if status:
@@ -384,7 +387,9 @@ class LeaderTracker:
             raise RetryableError from None
         except grpc.RpcError as error:
             cause = self._cluster.handle_failure(leader.route, error)
-            raise self.handle_failure(leader, cause) from (cause if _is_busy(cause) else None)
+            raise self.handle_failure(leader, cause) from (
+                cause if isinstance(cause, ApiError) and cause.is_retryable else None
+            )
         finally:
             with self._condition:
                 del self._calls[call]
@@ -408,9 +413,9 @@ class LeaderTracker:
         start_call: Callable[[CoordinatorStub], "grpc.Future[Response]"],
         find_problem: Callable[[Response], KiroaError | None] = lambda _: None,
         *,
-        is_busy_retried: bool = True,
+        final_kind: str | None = None,
     ) -> tuple[Leader, Response]:
-        """Makes an idempotent call, with retries until the timeout."""
+        """Makes an idempotent call, with retries until the timeout or a refusal of `final_kind`."""
         deadline, busy_delay = self.compute_deadline(), _POLL_INTERVAL_SECONDS
         while True:
             leader = self.find_leader(deadline)
@@ -421,9 +426,9 @@ class LeaderTracker:
                 if problem := find_problem(response):
                     raise self.handle_failure(leader, problem)
             except RetryableError as error:
-                if error.__cause__ and not is_busy_retried:
+                if isinstance(error.__cause__, ApiError) and error.__cause__.kind == final_kind:
                     raise error.__cause__ from None
-                if error.__cause__:
+                if _is_busy(error.__cause__):
                     time.sleep(random.uniform(0, busy_delay))
                     busy_delay = min(2 * busy_delay, _MAX_BUSY_DELAY_SECONDS)
                 continue

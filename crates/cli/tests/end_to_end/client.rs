@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use crate::{
-    fixture::{Fixture, TIMEOUT, create_command, run_successfully},
+    fixture::{Fixture, TIMEOUT, create_command, encode_block_file, run_successfully, wait_until},
     proxy::create_proxied_bundle,
     uploads::{create_listener, open_cut_off_client},
 };
@@ -629,6 +629,32 @@ fn assert_final_rival(error: ClientError) {
         matches!(error, ClientError::Api(ApiError::UnknownVersion { has_final_rival, .. }) if has_final_rival),
         "{error}"
     );
+}
+
+/// The coordinator has only the last 256 results, and asks a replica for each earlier one.
+#[tokio::test(flavor = "multi_thread")]
+async fn result_stream_with_a_backlog_requests_later_heights_before_it_is_polled() {
+    const BLOCK_COUNT: u64 = 400;
+    let fixture = Fixture::start("tiny", "--shards 1 --partitions 1");
+    let blocks = Vec::from_iter((1..=BLOCK_COUNT).map(|height| {
+        let context = BlockContext {
+            height,
+            fee_recipient: [0; 32],
+        };
+        Block::from_batches(context, &[] as &[Vec<u8>]).unwrap()
+    }));
+    let file = encode_block_file(&blocks);
+    run_successfully(&mut fixture.create_submit(&file));
+    let client = fixture.open_client();
+    let mut results = pin!(client.stream_results(1));
+    for block in &blocks {
+        let header = results.next().await.unwrap().unwrap().header;
+        assert_eq!(header.block_hash, block.compute_hash());
+        if header.version.height == 50 {
+            let is_ahead = || client.get_acknowledged_height() > 60;
+            tokio::task::block_in_place(|| wait_until("later results arrive", is_ahead));
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

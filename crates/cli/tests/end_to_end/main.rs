@@ -12,6 +12,7 @@ mod feed;
 mod fixture;
 mod gateway;
 mod histories;
+mod leader_polls;
 mod lifecycle;
 mod operations;
 mod process;

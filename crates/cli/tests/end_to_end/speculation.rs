@@ -354,3 +354,42 @@ async fn finalizing_a_block_that_another_chain_has_committed_gets_unknown_versio
         ApiError::ConflictingBlock { height: 1, .. }
     ));
 }
+
+#[tokio::test]
+async fn rival_of_a_committed_block_conflicts_with_it_whether_or_not_it_names_its_parent() {
+    let (fixture, client, genesis) = start_cluster(CLUSTER);
+    let [block, rival] = [1, 2].map(|variant| Proposal::build(&fixture, &genesis, variant));
+    client.commit_block(block.block.clone()).await.unwrap();
+    let expected = ApiError::ConflictingBlock {
+        height: 1,
+        existing: block.expected.header.block_hash,
+        submitted: rival.expected.header.block_hash,
+    };
+    for parent_lineage in [None, Some(rival.parent_lineage)] {
+        let result = client.speculate_block(rival.block.clone(), parent_lineage);
+        assert_eq!(get_refusal(result.await), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn child_of_a_preloaded_proposal_executes_after_its_shard_and_replica_restart() {
+    let (mut fixture, client, genesis) = start_cluster("--shards 1 --partitions 1");
+    let parent = Proposal::build(&fixture, &genesis, 1);
+    let child = Proposal::build(&fixture, &parent.state, 1);
+    client.prepare_uploads().await.unwrap();
+    let submission = client.preload_block(parent.block.clone(), &[0]).await;
+    assert!(submission.references.is_some());
+    let result = client.speculate_block(submission, None).await;
+    assert_eq!(result.unwrap(), parent.expected);
+    let nodes = [NodeId::Shard(0), "state-0-0".parse().unwrap()];
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    fixture.wait_until_healthy();
+    let mut result = child.speculate(&client).await;
+    // A stall of the host can end the epoch, which drops every proposal.
+    if let Err(ClientError::Api(ApiError::UnknownVersion { .. })) = result {
+        parent.speculate(&client).await.unwrap();
+        result = child.speculate(&client).await;
+    }
+    assert_eq!(result.unwrap(), child.expected);
+}

@@ -238,7 +238,7 @@ pub(super) fn speculate_block(
         (Some(Ok(_)), Some(parent)) => {
             return Ok(Condition::Committed {
                 height,
-                expectation: Expectation::Version(parent.derive_child(&block.hash)),
+                expectation: Expectation::Block(block.hash, Some(parent.derive_child(&block.hash))),
             });
         }
         (Some(answer), _) => return answer,

@@ -27,6 +27,8 @@ const MIN_QUERY_KEYS: usize = 32;
 const MEMORY_PER_RESPONSE_BYTE: u64 = 2;
 /// Bound on one client's calls that wait for a commit.
 const MAX_LONG_POLLS: usize = 2048;
+/// Bound on the results that one client's streams have read ahead. It is half of the running queries.
+const MAX_RESULTS_AHEAD: usize = MAX_RUNNING_KEYS / MIN_QUERY_KEYS / 2;
 
 /// Takes `count` of the `limit` permits of `semaphore`, or fails at once with `Busy`.
 pub(super) fn take_permits(
@@ -67,6 +69,7 @@ pub(super) struct QueryLimits {
     /// Shared by the clients of a role.
     pending_keys: Arc<Semaphore>,
     long_polls: Arc<Semaphore>,
+    results_ahead: Arc<Semaphore>,
     /// It only counts: `pending_keys` admits fewer responses.
     unread_responses: Arc<Semaphore>,
 }
@@ -79,6 +82,7 @@ impl QueryLimits {
             inspection: Semaphore::new(1).into(),
             pending_keys: Semaphore::new(MAX_PENDING_KEYS).into(),
             long_polls: Semaphore::new(MAX_LONG_POLLS).into(),
+            results_ahead: Semaphore::new(MAX_RESULTS_AHEAD).into(),
             unread_responses: Semaphore::new(MAX_PENDING_KEYS).into(),
         }
     }
@@ -130,6 +134,11 @@ impl QueryLimits {
     /// Admits a call that waits for a commit, or fails at once.
     pub(super) fn admit_long_poll(&self) -> Result<OwnedSemaphorePermit, Status> {
         take_permits(&self.long_polls, 1, MAX_LONG_POLLS, "queries")
+    }
+
+    /// Admits a result that a stream reads before its client asks for it.
+    pub(super) fn admit_read_ahead(&self) -> Option<OwnedSemaphorePermit> {
+        self.results_ahead.clone().try_acquire_owned().ok()
     }
 
     /// Waits until `key_count` more keys may run, and passes their permit to `run_request`.

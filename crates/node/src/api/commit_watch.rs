@@ -1,5 +1,6 @@
 //! Waits for commits with one request to the coordinator, however many clients wait.
 
+use futures::{FutureExt, future::BoxFuture};
 use kiroa_api::encode_status;
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::api::{ApiError, Request, Response};
@@ -74,6 +75,19 @@ impl Service<Coordinator> {
             };
             drop(commits.progress.send_replace(progress));
         }
+    }
+
+    /// Starts the query for a later `height` of a stream, if that is committed and the client's
+    /// limit permits it.
+    pub(super) fn read_result_ahead(
+        &self,
+        height: u64,
+    ) -> Option<BoxFuture<'static, Option<Response>>> {
+        let committed_height = self.commits.progress.borrow().clone().ok()?;
+        let permit = (self.limits.admit_read_ahead()).filter(|_| height <= committed_height)?;
+        let service = self.clone();
+        let query = async move { (service.poll_result(height, false, true).await, permit) };
+        Some(tokio::spawn(query).map(|it| it.ok()?.0.ok()?.ok()).boxed())
     }
 
     /// Answers a `GetResult` that waits for `height`.

@@ -9,7 +9,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use kiroa_api::{
-    ReceiptsEncoding, encode_status, parse_hash,
+    ReadAhead, ReceiptsEncoding, encode_status, parse_hash,
     proto::{
         self,
         coordinator_server::{self, CoordinatorServer},
@@ -252,11 +252,26 @@ impl coordinator_server::Coordinator for Service<Coordinator> {
         &self,
         request: Request<proto::StreamResultsRequest>,
     ) -> Result<Response<ResultStream>, Status> {
-        let start = (self.clone(), request.into_inner().start_height, false);
-        let results = stream::try_unfold(start, async |(service, height, is_continuation)| {
-            let result = service.wait_for_result(height, is_continuation).await?;
-            Ok(Some((result, (service, height.saturating_add(1), true))))
-        });
+        let start = (
+            self.clone(),
+            request.into_inner().start_height,
+            false,
+            ReadAhead::default(),
+        );
+        let results = stream::try_unfold(
+            start,
+            async |(service, height, is_continuation, mut read_ahead)| {
+                let result = match read_ahead.take_result().await {
+                    Some(response) => service.convert_result(Ok(response))?,
+                    None => service.wait_for_result(height, is_continuation).await?,
+                };
+                read_ahead.start_calls(height, |height| service.read_result_ahead(height));
+                Ok(Some((
+                    result,
+                    (service, height.saturating_add(1), true, read_ahead),
+                )))
+            },
+        );
         Ok(results.boxed().into())
     }
 

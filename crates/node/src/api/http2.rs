@@ -31,7 +31,7 @@ use tower::ServiceExt;
 
 use super::{
     request_buffers::{BufferHandle, BufferPool},
-    request_window::RequestWindow,
+    request_window::{RequestWindow, UnreadBytes},
 };
 
 /// Returns the body of `frames`, and the future that fills it. If that future is dropped before the
@@ -41,7 +41,9 @@ fn buffer_request(
     buffer: BufferHandle,
     window: Arc<RequestWindow>,
 ) -> (Body, impl Future<Output = ()>) {
-    let source = Arc::new(buffer);
+    // The connection's window counts the request until both the body and the future are dropped.
+    let (source, unread) = (Arc::new(buffer), Arc::new(UnreadBytes::new(window)));
+    let reader_unread = unread.clone();
     let (notifier, mut notifications) = mpsc::channel(1);
     let (buffer, mut flow_control) = (Arc::downgrade(&source), frames.flow_control().clone());
     let chunks = stream::poll_fn(move |context| {
@@ -51,6 +53,7 @@ fn buffer_request(
             match source.pop_chunk() {
                 Poll::Ready(chunk) => {
                     if let Some(Ok(chunk)) = &chunk {
+                        reader_unread.remove_bytes(chunk.len() as u32);
                         // This fails only if the closed stream has already returned its credit.
                         flow_control.release_capacity(chunk.len()).ok();
                     }
@@ -67,7 +70,7 @@ fn buffer_request(
         loop {
             match (frames.data().await, buffer.upgrade()) {
                 (Some(Ok(frame)), Some(buffer)) => {
-                    window.record_frame(frame.len() as u32);
+                    unread.add_frame(frame.len() as u32);
                     buffer.push_frame(frame)
                 }
                 (None, Some(buffer)) => return buffer.complete_body(),
@@ -148,21 +151,26 @@ async fn serve_request(
     }
 }
 
-/// Serves each request of `stream` on its own task, until the connection ends. The window of a
-/// request grows up to `max_window_bytes`.
+/// Serves each request of `stream` on its own task, until the connection ends.
 pub(super) async fn serve_connection(
     mut builder: Builder,
-    max_window_bytes: u32,
+    window: RequestWindow,
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
     pool: &Arc<BufferPool>,
 ) -> Result<(), h2::Error> {
-    let window = Arc::new(RequestWindow::new(max_window_bytes));
+    let window = Arc::new(window);
     let mut announced_bytes = window.get_byte_count();
+    let mut connection_bytes = window.get_connection_byte_count();
     builder.initial_window_size(announced_bytes);
+    builder.initial_connection_window_size(connection_bytes);
     let mut connection = builder.handshake(stream).await?;
     let mut poll_request = |context: &mut Context<'_>| {
         window.register_waker(context);
+        let target_bytes = window.get_connection_byte_count();
+        if std::mem::replace(&mut connection_bytes, target_bytes) != target_bytes {
+            connection.set_target_window_size(target_bytes);
+        }
         let request = connection.poll_accept(context);
         let window_bytes = window.get_byte_count();
         // The update fails until `poll_accept` has read the acknowledgement of the previous one.
@@ -225,9 +233,8 @@ mod tests {
             std::future::pending::<()>().await
         });
         tokio::spawn(async move {
-            let mut builder = Builder::new();
-            builder.initial_connection_window_size(max_window_bytes);
-            serve_connection(builder, max_window_bytes, server_stream, router, &pool).await
+            let window = RequestWindow::new(max_window_bytes, max_window_bytes);
+            serve_connection(Builder::new(), window, server_stream, router, &pool).await
         });
         let (mut client, connection) = h2::client::Builder::new()
             .max_send_buffer_size(HTTP2_REQUEST_WINDOW_BYTES as usize)
@@ -287,9 +294,23 @@ mod tests {
         assert_eq!(byte_count, max_bytes as usize);
     }
 
-    /// A known issue: each stream has a window for the rate of the whole connection.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a ping can queue for")]
+    async fn unread_requests_leave_the_window_of_a_slow_connection_to_another() {
+        const BYTE_COUNT: usize = 40_000;
+        let pool = BufferPool::new(usize::MAX);
+        let mut requests = open_requests(pool, HTTP2_REQUEST_WINDOW_BYTES, 16).await;
+        let (mut stream, body) = requests.pop().unwrap();
+        let reader = tokio::spawn(body.collect());
+        for (stream, _) in &mut requests {
+            stream.send_data(vec![7; BYTE_COUNT].into(), false).unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        stream.send_data(vec![7; BYTE_COUNT].into(), true).unwrap();
+        let body = tokio::time::timeout(Duration::from_secs(1), reader).await;
+        assert_eq!(body.unwrap().unwrap().unwrap().to_bytes().len(), BYTE_COUNT);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn windows_of_concurrent_requests_drain_within_the_ping_timeout() {
         const BYTES_PER_SECOND: usize = 320_000;
         const PING_TIMEOUT_SECONDS: usize = 15;

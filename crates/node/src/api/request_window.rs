@@ -3,7 +3,14 @@
 //! A proxy can buffer a whole window, and a client's keepalive ping queues behind it. With the
 //! largest window, that ping would time out on a slow link although the request is arriving.
 
-use std::{task::Context, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    task::Context,
+    time::Duration,
+};
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -19,24 +26,37 @@ struct WindowState {
     sample_start: Instant,
     /// The request bytes that have arrived since `sample_start`.
     sample_bytes: u32,
+    /// The bytes of all requests that have arrived and are unread.
+    unread_bytes: u32,
 }
 
-/// The window of each stream of one connection. It never shrinks.
+impl WindowState {
+    /// Rounds `unread_bytes` down, so that few frames change the connection's window.
+    fn round_unread_bytes(&self) -> u32 {
+        self.unread_bytes - self.unread_bytes % (self.window_bytes / 4)
+    }
+}
+
+/// The window of each stream of one connection, which never shrinks. Below its maximum, it also
+/// bounds the bytes that all streams together have in flight.
 pub(super) struct RequestWindow {
     max_bytes: u32,
+    max_connection_bytes: u32,
     state: Mutex<WindowState>,
     waker: AtomicWaker,
 }
 
 impl RequestWindow {
-    pub(super) fn new(max_bytes: u32) -> Self {
+    pub(super) fn new(max_bytes: u32, max_connection_bytes: u32) -> Self {
         let state = WindowState {
             window_bytes: max_bytes.min(INITIAL_WINDOW_BYTES),
             sample_start: Instant::now(),
             sample_bytes: 0,
+            unread_bytes: 0,
         };
         Self {
             max_bytes,
+            max_connection_bytes,
             state: state.into(),
             waker: AtomicWaker::new(),
         }
@@ -46,13 +66,33 @@ impl RequestWindow {
         self.state.lock().window_bytes
     }
 
-    /// Wakes the task of `context` when the window next grows.
+    /// Returns the connection's window. It covers the unread bytes, which must not delay other streams.
+    pub(super) fn get_connection_byte_count(&self) -> u32 {
+        let state = self.state.lock();
+        match state.window_bytes < self.max_bytes {
+            true => {
+                (self.max_connection_bytes).min(state.window_bytes + state.round_unread_bytes())
+            }
+            false => self.max_connection_bytes,
+        }
+    }
+
+    fn update_unread_bytes(&self, update: impl FnOnce(u32) -> u32) {
+        let state = &mut *self.state.lock();
+        let previous_bytes = state.round_unread_bytes();
+        state.unread_bytes = update(state.unread_bytes);
+        if state.window_bytes < self.max_bytes && state.round_unread_bytes() != previous_bytes {
+            self.waker.wake();
+        }
+    }
+
+    /// Wakes the task of `context` when either window next changes.
     pub(super) fn register_waker(&self, context: &Context<'_>) {
         self.waker.register(context.waker());
     }
 
     /// Records the arrival of `byte_count` bytes of any request of the connection.
-    pub(super) fn record_frame(&self, byte_count: u32) {
+    fn record_frame(&self, byte_count: u32) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         if now - state.sample_start > SAMPLE_DURATION {
             (state.sample_start, state.sample_bytes) = (now, 0);
@@ -68,6 +108,36 @@ impl RequestWindow {
     }
 }
 
+/// One request's share of the unread bytes of a [`RequestWindow`], until it is dropped.
+pub(super) struct UnreadBytes {
+    window: Arc<RequestWindow>,
+    byte_count: AtomicU32,
+}
+
+impl UnreadBytes {
+    pub(super) fn new(window: Arc<RequestWindow>) -> Self {
+        let byte_count = AtomicU32::new(0);
+        Self { window, byte_count }
+    }
+
+    pub(super) fn add_frame(&self, byte_count: u32) {
+        self.window.record_frame(byte_count);
+        self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
+        self.window.update_unread_bytes(|it| it + byte_count);
+    }
+
+    pub(super) fn remove_bytes(&self, byte_count: u32) {
+        self.byte_count.fetch_sub(byte_count, Ordering::Relaxed);
+        self.window.update_unread_bytes(|it| it - byte_count);
+    }
+}
+
+impl Drop for UnreadBytes {
+    fn drop(&mut self) {
+        self.remove_bytes(self.byte_count.load(Ordering::Relaxed));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use kiroa_api::HTTP2_REQUEST_WINDOW_BYTES;
@@ -76,7 +146,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn window_follows_the_highest_rate_up_to_max_bytes() {
-        let window = RequestWindow::new(HTTP2_REQUEST_WINDOW_BYTES);
+        let window = RequestWindow::new(HTTP2_REQUEST_WINDOW_BYTES, u32::MAX);
         for (bytes_per_second, expected_bytes) in [
             (0, INITIAL_WINDOW_BYTES),
             (100_000, INITIAL_WINDOW_BYTES),

@@ -19,6 +19,7 @@ use kiroa_transport::{
 };
 use kiroa_types::{HistoryId, NodeId};
 use parking_lot::Mutex;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::{runtime::Handle, sync::Notify};
 use tonic::{Status, service::Routes};
 
@@ -29,6 +30,7 @@ use super::{
     diagnostics::AdminService,
     http2,
     request_buffers::BufferPool,
+    request_window::RequestWindow,
 };
 use crate::driver::Driver;
 
@@ -52,6 +54,9 @@ const REVOKED_LIMITS: ConnectionLimits = ConnectionLimits {
     max_cancelled_count: MAX_STREAMS_PER_CONNECTION as usize,
     ..QUERY_LIMITS
 };
+/// A connection ends when its client has taken no byte for this long. Its unread responses hold
+/// memory, and permits that the other processes with the same credentials need.
+const UNREAD_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bound on the connections that stay open only to tell clients that they are revoked.
 const MAX_REVOKED_CONNECTIONS: usize = 64;
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -287,6 +292,8 @@ async fn serve_stream(
     pool: &Arc<BufferPool>,
 ) -> io::Result<()> {
     let router = router.with_state(());
+    let timeout_milliseconds = UNREAD_RESPONSE_TIMEOUT.as_millis() as u32;
+    set_tcp_user_timeout(stream.get_ref().0.get_ref(), timeout_milliseconds)?;
     if stream.get_ref().1.alpn_protocol() != Some(HTTP2_ALPN) {
         return auto::Builder::new(TokioExecutor::new())
             .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
@@ -295,12 +302,12 @@ async fn serve_stream(
     }
     let mut builder = h2::server::Builder::new();
     builder
-        .initial_connection_window_size(limits.connection_window_bytes)
         .max_frame_size(HTTP2_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         .max_pending_accept_reset_streams(limits.max_cancelled_count)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-    http2::serve_connection(builder, limits.stream_window_bytes, stream, router, pool)
+    let window = RequestWindow::new(limits.stream_window_bytes, limits.connection_window_bytes);
+    http2::serve_connection(builder, window, stream, router, pool)
         .await
         .map_err(io::Error::other)
 }

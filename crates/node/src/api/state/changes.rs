@@ -123,13 +123,6 @@ impl Service<Replica> {
         else {
             return Err(report_mismatch());
         };
-        let byte_count = blocks
-            .iter()
-            .map(|(record, _)| record.write_set.len() + record.receipts.len())
-            .sum();
-        let permit = self
-            .limits
-            .admit_response(permit, byte_count, &self.memory_pool)?;
         let changes = convert_changes(
             &*self.driver.resources.runtime,
             request.start_height,
@@ -138,6 +131,11 @@ impl Service<Replica> {
         );
         response.get_mut().blocks = changes.map_err(encode_status)?;
         limit_response(response.get_mut(), &request, &self.fragment_cache);
+        let byte_count = match response.get_ref() {
+            it if it.blocks.is_empty() && it.fragment.is_none() => 0,
+            it => it.encoded_len(),
+        };
+        let permit = (self.limits).admit_response(permit, byte_count, &self.memory_pool)?;
         response.extensions_mut().insert(permit);
         Ok(response)
     }
