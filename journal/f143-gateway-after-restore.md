@@ -8,4 +8,4 @@
 - **Rejected.** Indexing during that execution, which would halve the work: a wrong genesis or file would reach the index before the base could refute it. Checking only
   the lineage would need no state in memory, but proofs need each block's state root.
 - **Test.** `restore_brings_back_the_state_the_blocks_and_the_index`.
-- **Cost.** Only for an index below the base: the whole state in memory, and two executions of its missing blocks.
+- **Cost.** Only for an index below the base: [a copy of the state on disk](k-gateway-replay-in-memory.md), and two executions of its missing blocks.

@@ -12,8 +12,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The clients and the gateway
 
-- A gateway peaked at 1.5 GB while it indexed two blocks of 19,000 payouts with 80 outputs (seen once). `MAX_UNWRITTEN_BLOCKS` queues 32 by count, so a catch-up may exhaust memory.
-- With `--max-transaction-rate` below 1,000, a proof gets a final 400 (seen once); by reading, so does every block.
 - Python's `Client` cannot open a `backup` bundle (seen once). `role="query"`, which the example indexer passes, fails on an added admin's bundle (seen once).
 - Python's `submit_block` and `speculate_block` raise `AttributeError` for `bytes` (seen once). An upper-case `history_id` gives `other_history` (seen once).
 - With `acknowledged_height` above the cluster's, `get_records` and `check_transactions` end in a retryable timeout instead of `behind_client`.
@@ -32,8 +30,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 - With five replicas, one dead and SIGTERM to the other four, the only demotion goes to a live replica, so commits wait for the dead one (7 of 7 runs). The documents permit that wait, and `71430b70` has it too.
 - A join whose first validator is below the trusted height had not ended after 120 s, although the second had that height (seen once).
-- `check_unnumbered_writes` may refuse an index of `71430b70` if the block file begins after a restore's base.
-- The writes of such an index are checked only once, so later damage to a journal with only such writes may pass.
 - `remove_tail` needs free space, and appends to its copy at each failed start.
 - Damage to the framing of block 1 makes `find_last_height` return nothing, so the gateway of a rebuild may serve the genesis.
 - Not tried: the refusal of `kiroa replay` on a chain of rules 1, a recovery during a split or over a slow link, and slow S3 links.

@@ -1,6 +1,8 @@
-"""The client of a gateway, against a devnet."""
+"""The client of a gateway, against a devnet and a scripted proxy."""
 
+import http.server
 import json
+import threading
 
 import pytest
 from support import PROGRAM, TIMEOUT_SECONDS, reserve_ports, start_process
@@ -43,3 +45,81 @@ def test_payments_commit_while_the_devnet_starts_and_are_found_again(tmp_path, r
     with pytest.raises(kiroa.GatewayError, match="not_indexed") as failure:
         gateway.get_account(alice.address, height=2**63)
     assert not failure.value.is_retryable
+    # This body exceeds the sockets' buffers, so the gateway answers while it is being sent.
+    with pytest.raises(kiroa.GatewayError, match="request_too_large") as failure:
+        gateway.submit_transactions([bytes(4000)] * 4000)
+    assert not failure.value.is_retryable
+
+
+class ScriptedHandler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        request = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.requests.append(json.loads(request)["transactions"])
+        status, body = self.server.responses.pop(0)
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def start_proxy(responses, resources):
+    """Returns a client of a server that gives `responses` in order, and its requests."""
+    server = resources.enter_context(http.server.HTTPServer(("127.0.0.1", 0), ScriptedHandler))
+    server.responses, server.requests = responses, []
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    resources.callback(server.shutdown)
+    return kiroa.Gateway(f"http://127.0.0.1:{server.server_port}"), server.requests
+
+
+def create_response(*states):
+    results = [{"id": "00" * 32, "state": state} for state in states]
+    return 200, json.dumps({"results": results}).encode()
+
+
+def test_answers_of_a_proxy_are_retried_unless_they_refuse_the_size(resources):
+    responses = [
+        (503, b'{"message": "no upstream"}'),
+        (429, b'{"error": "Too Many Requests"}'),
+        (500, b'{"error": {"code": 500, "message": "reset"}}'),
+        (502, b'{"error": {"code": "BadGateway", "message": "reset"}}'),
+        (502, b"<h1>Passerelle incorrecte \xe9</h1>"),
+        (200, b"[]"),
+        create_response(),
+        create_response("committed"),
+        (413, b"<h1>Too large</h1>"),
+    ]
+    gateway, _ = start_proxy(responses, resources)
+    [report] = gateway.commit_transactions([b"a"], TIMEOUT_SECONDS)
+    assert report.state == "committed"
+    with pytest.raises(kiroa.GatewayError, match="request_too_large"):
+        gateway.commit_transactions([b"a"], TIMEOUT_SECONDS)
+
+
+def test_only_transactions_without_a_final_state_are_resent(resources):
+    responses = [
+        create_response("committed", "pending", "rejected", "unknown"),
+        create_response("committed", "unknown"),
+    ]
+    gateway, requests = start_proxy(responses, resources)
+    reports = gateway.commit_transactions([b"\0", b"\1", b"\2", b"\3"], TIMEOUT_SECONDS)
+    assert [it.state for it in reports] == ["committed", "committed", "rejected", "unknown"]
+    assert requests == [["00", "01", "02", "03"], ["01", "03"]]
+
+
+def test_text_in_place_of_bytes_names_the_parameter(resources):
+    gateway, _ = start_proxy([], resources)
+    for method, name in [
+        (gateway.get_account, "address"),
+        (gateway.stream_history, "address"),
+        (gateway.get_transaction, "transaction_id"),
+        (gateway.get_proof, "transaction_id"),
+        (gateway.search_memo, "memo"),
+        (lambda text: gateway.submit_transactions([text]), "transactions"),
+        (lambda text: gateway.commit_transactions([text]), "transactions"),
+    ]:
+        with pytest.raises(TypeError, match=f"{name} must be bytes, not str"):
+            method("00" * 32)
+
+
+def test_repeated_member_is_named():
+    with pytest.raises(ValueError, match="07" * 32):
+        kiroa.Multisig(2, [b"\7" * 32, b"\1" * 32, b"\7" * 32])

@@ -22,30 +22,20 @@ SLOW_TIMEOUT_SECONDS = 1100
 
 # No race decides their result. When a fix makes one pass, CI fails until its entry is deleted.
 DETERMINISTIC_SCRIPTS = [
-    "commands/missing_signature_is_reported_as_invalid_hex",
-    "commands/python_gateway_raises_attribute_error_for_hex_address",
-    "gateway/gateway_refuses_byte_order_mark",
     "gateway/stuck_sweep_blocks_every_lane",
     "history/child_refuses_root_without_error_kind",
-    "libraries/python_gateway_client_raises_key_error_behind_proxy",
 ]
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
-    "gateway/concurrent_batches_never_commit",
     "history/retained_blocks_exceed_replica_memory_limit",
     "preloading/backlog_on_slow_zone_links_stalls_commits",
     "storage/restarted_paged_replica_never_catches_up",
 ]
+# As those, but their issues are fixed, so they must pass.
+FIXED_SLOW_SCRIPTS = ["gateway/concurrent_batches_never_commit"]
 OTHER_SCRIPTS = [
-    "commands/gateway_blames_mempool_for_lost_quorum",
-    "commands/top_counts_idle_spare_as_unhealthy",
-    "commands/tutorial_restart_does_not_wait_for_gateway",
     "gateway/damaged_length_without_checksums_stops_sequencer",
     "gateway/fees_of_different_assets_are_compared",
-    "gateway/gateway_executes_only_ten_blocks_a_second",
-    "gateway/gateway_stalls_while_one_replica_is_down",
-    "gateway/history_pages_exhaust_gateway_memory",
-    "gateway/malformed_submissions_fill_disk",
     "gateway/refused_submissions_stop_blocks",
     "gateway/request_of_exchanges_always_gets_503",
     "gateway/restored_devnet_stores_unchecked_genesis",
@@ -57,9 +47,6 @@ OTHER_SCRIPTS = [
     "history/remove_promotes_lost_spare",
     "history/replica_restart_loses_proposals",
     "history/split_drops_retained_versions",
-    "libraries/gateway_never_closes_connection_with_unread_response",
-    "libraries/openapi_declares_unsigned_integers_as_signed",
-    "libraries/oversized_submission_is_reported_as_unavailable",
     "membership/decrease_selects_voter_with_higher_min_tolerance",
     "membership/leader_with_older_config_demotes_nobody",
     "membership/move_stalls_blocks_until_shards_have_the_change",
@@ -83,6 +70,7 @@ def list_cases() -> list:
 
     names = sorted(DETERMINISTIC_SCRIPTS + OTHER_SCRIPTS)
     slow_cases = [create_case(name, pytest.mark.benchmark) for name in SLOW_SCRIPTS]
+    slow_cases += [pytest.param(name, marks=pytest.mark.benchmark) for name in FIXED_SLOW_SCRIPTS]
     return [*map(create_case, names), *slow_cases]
 
 
@@ -90,7 +78,9 @@ def list_cases() -> list:
 def test_script_shows_no_bug(name, resources):
     path = SCRIPT_DIRECTORY / f"{name}.py"
     assert path.is_file()
-    timeout_seconds = SLOW_TIMEOUT_SECONDS if name in SLOW_SCRIPTS else TIMEOUT_SECONDS
+    timeout_seconds = (
+        SLOW_TIMEOUT_SECONDS if name in SLOW_SCRIPTS + FIXED_SLOW_SCRIPTS else TIMEOUT_SECONDS
+    )
     variables = {
         "KIROA_BASE_PORT": str(reserve_ports(PORT_COUNT, resources)),
         "KIROA_SOURCE": str(REPOSITORY),

@@ -46,7 +46,7 @@ impl GatewayClientError {
             self,
             Self::Unavailable(_)
                 | Self::Refused {
-                    status: 429 | 503,
+                    status: 429 | 502..=504,
                     ..
                 }
         )
@@ -78,7 +78,14 @@ async fn send_request<T: DeserializeOwned>(
     if status == StatusCode::OK {
         return serde_json::from_slice(&body).map_err(report_body);
     }
-    let ErrorBody { error } = serde_json::from_slice(&body).map_err(report_body)?;
+    let error = match serde_json::from_slice(&body) {
+        Ok(ErrorBody { error }) => error,
+        // A proxy's answer is about its own state, unless it refuses the size of the request.
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
+            ErrorDetail::new("request_too_large", "a proxy has refused the request")
+        }
+        Err(cause) => return Err(report_body(cause)),
+    };
     Err(GatewayClientError::Refused {
         status: status.as_u16(),
         detail: error,
@@ -119,20 +126,26 @@ impl GatewayClient {
         transactions: &[impl AsRef<[u8]>],
         wait: Duration,
     ) -> Result<Vec<TransactionReport>, GatewayClientError> {
-        let transactions = transactions.iter().map(|it| hex::encode(it).into());
+        let texts = transactions.iter().map(|it| hex::encode(it).into());
         let submission = Submission {
-            transactions: transactions.collect(),
+            transactions: texts.collect(),
         };
         let body = serde_json::to_vec(&submission).expect("strings are valid JSON");
         let query = [("wait_ms", Some(wait.as_millis().to_string()))];
         let request = self.http.post(self.build_url("transactions", &query));
         let request = request.header(CONTENT_TYPE, "application/json").body(body);
-        Ok(send_request::<SubmissionResults>(request).await?.results)
+        let SubmissionResults { results } = send_request(request).await?;
+        let (count, expected) = (results.len(), transactions.len());
+        if count != expected {
+            let message = format!("{count} results for {expected} transactions");
+            return Err(GatewayClientError::Unavailable(message));
+        }
+        Ok(results)
     }
 
     /// Submits `transactions` again and again, across failures of the gateway, until none is
-    /// pending or `timeout` passes. Returns the last answer. One that the mempool refuses is
-    /// `unknown` there, with the cause.
+    /// pending or `timeout` passes. Returns the last answer for each. One that the mempool refuses
+    /// is `unknown` there, with the cause.
     pub async fn commit_transactions(
         &self,
         transactions: &[impl AsRef<[u8]>],
@@ -141,17 +154,34 @@ impl GatewayClient {
         let deadline = Instant::now() + timeout.min(kiroa_client::ClientOptions::MAX_TIMEOUT);
         let message = format!("the timeout of {timeout:?} has passed");
         let mut last_answer = Err(GatewayClientError::Unavailable(message));
-        let is_pending = |it: &TransactionReport| it.state == TransactionState::Pending;
+        let mut reports = vec![None::<TransactionReport>; transactions.len()];
         loop {
-            let call = self.submit_transactions(transactions, RESEND_INTERVAL);
+            // Each repetition of a final transaction would cost a check and a look-up.
+            let entries = transactions.iter().zip(&mut reports);
+            let (request, slots): (Vec<_>, Vec<_>) = entries
+                .filter(|(_, report)| !report.as_ref().is_some_and(|it| it.state.is_final()))
+                .map(|(transaction, report)| (transaction.as_ref(), report))
+                .unzip();
+            let call = self.submit_transactions(&request, RESEND_INTERVAL);
             match timeout_at(deadline, call).await {
                 Err(_) => return last_answer,
-                Ok(Ok(reports)) if reports.iter().any(is_pending) => last_answer = Ok(reports),
+                Ok(Ok(answer)) => {
+                    let is_pending = answer
+                        .iter()
+                        .any(|it| it.state == TransactionState::Pending);
+                    for (slot, report) in slots.into_iter().zip(answer) {
+                        *slot = Some(report);
+                    }
+                    last_answer = Ok(reports.iter().flatten().cloned().collect());
+                    if !is_pending {
+                        return last_answer;
+                    }
+                }
                 Ok(Err(error)) if error.is_retryable() => {
                     last_answer = Err(error);
                     sleep(RETRY_DELAY).await;
                 }
-                Ok(answer) => return answer,
+                Ok(Err(error)) => return Err(error),
             }
         }
     }

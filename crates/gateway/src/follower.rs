@@ -20,20 +20,24 @@ use kiroa_reference::DeclaredBlock;
 use kiroa_types::{Block, BlockFileError, BlockReader, Hash, Header, Runtime};
 use rayon::prelude::*;
 use tokio::{
-    sync::{mpsc, watch},
-    task::{block_in_place, spawn_blocking},
+    sync::{OwnedSemaphorePermit, mpsc, watch},
+    task::{JoinSet, block_in_place, spawn_blocking},
     time::sleep,
 };
 
 use crate::{
     GatewayError, GatewayOptions,
+    budget::Budget,
     index::{
-        BlockEntries, Index, IndexError, IndexedChain, MAX_UNWRITTEN_BLOCKS, compute_header_hash,
+        BlockEntries, Index, IndexError, IndexedChain, MAX_UNWRITTEN_BLOCKS, MAX_UNWRITTEN_BYTES,
+        compute_header_hash,
     },
-    replay::compute_headers,
+    replay::{HeaderFile, compute_headers},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A committed block that the feed has not supplied after one to two of these is executed.
+const FEED_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of transactions in one parallel verification task.
 const VERIFICATION_CHUNK_SIZE: usize = 512;
 
@@ -59,7 +63,15 @@ pub(crate) struct Follower {
     /// The cluster's height at the start, up to which the first schedule of `chain` is final.
     committed_height: u64,
     /// The headers from height 0 to the cluster's base, while the index is below that.
-    replayed_headers: Vec<Header>,
+    replayed_headers: Option<HeaderFile>,
+}
+
+/// The follower's end of the queue of unwritten blocks.
+struct BlockQueue {
+    sender: mpsc::Sender<(BlockEntries, OwnedSemaphorePermit)>,
+    budget: Budget,
+    written: watch::Receiver<IndexedChain>,
+    received_height: watch::Sender<u64>,
 }
 
 async fn wait_for_header(client: &Client, height: Option<u64>) -> Result<Header, ClientError> {
@@ -84,6 +96,28 @@ async fn fetch_ledger(client: &Client) -> Result<Ledger, GatewayError> {
             result => return Ok(Ledger::from_rules(&result?.rules)?),
         }
         sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Returns once the block of `height` has been committed for at least [`FEED_TIMEOUT`].
+async fn wait_until_overdue(client: &Client, height: u64) {
+    loop {
+        sleep(FEED_TIMEOUT).await;
+        let header = client.get_committed_header().await;
+        if header.is_ok_and(|it| it.version.height >= height) {
+            return sleep(FEED_TIMEOUT).await;
+        }
+    }
+}
+
+/// Returns once the feed has supplied a block that follows `received_height`.
+async fn probe_feed(client: Client, received_height: watch::Receiver<u64>) {
+    loop {
+        let mut feed = pin!(client.stream_changes(*received_height.borrow() + 1));
+        if let Some(Ok(_)) = feed.next().await {
+            return;
+        }
+        sleep(FEED_TIMEOUT).await;
     }
 }
 
@@ -160,32 +194,38 @@ impl Follower {
         let ledger = fetch_ledger(&client).await?;
         let chain = index.read_chain(ledger)?;
         let indexed_height = chain.as_ref().map(|it| it.version.height);
-        let (mut genesis, mut replayed_headers) = (None, Vec::new());
+        let (mut genesis, mut replayed_headers) = (None, None);
         if indexed_height < Some(base.version.height) {
             let genesis = genesis.insert(block_in_place(|| read_genesis(&client, options))?);
-            replayed_headers = block_in_place(|| match base.version.height {
-                0 if client.cluster().config.genesis_digest != Hash::ZERO => Ok(vec![base]),
-                _ => compute_headers(genesis, ledger, &base, options),
-            })?;
+            if base.version.height > 0 || client.cluster().config.genesis_digest == Hash::ZERO {
+                let headers = block_in_place(|| compute_headers(genesis, ledger, &base, options));
+                replayed_headers = Some(headers?);
+            }
         }
+        let find_header = async |height| match &replayed_headers {
+            Some(headers) if height <= base.version.height => Ok(headers.read_header(height)?),
+            _ if height == base.version.height => Ok(base),
+            _ => Ok::<_, GatewayError>(wait_for_header(&client, Some(height)).await?),
+        };
         for height in end_heights {
-            let header = match replayed_headers.get(height as usize) {
-                Some(header) => *header,
-                None => wait_for_header(&client, Some(height)).await?,
-            };
+            let header = find_header(height).await?;
             if !index.matches_result(&header, compute_header_hash(&header, ledger))? {
                 return Err(GatewayError::OtherChain(height));
             }
         }
-        let chain = block_in_place(|| -> Result<_, GatewayError> {
-            let Some(chain) = chain else {
+        let chain = match chain {
+            Some(chain) => {
+                let (height, block_path) = (chain.version.height, &options.block_path);
+                block_in_place(|| index.check_unnumbered_writes(height, block_path))?;
+                chain
+            }
+            None => {
                 tracing::info!("indexing the genesis");
                 let genesis = genesis.expect("a new index is below every base");
-                return Ok(index.import_genesis(&genesis, &replayed_headers[0], ledger)?);
-            };
-            index.check_unnumbered_writes(chain.version.height, &options.block_path)?;
-            Ok(chain)
-        })?;
+                let header = find_header(0).await?;
+                block_in_place(|| index.import_genesis(&genesis, &header, ledger))?
+            }
+        };
         // A cluster that is being rebuilt or restored still lacks blocks that had committed.
         let logged_height = block_in_place(|| find_last_height(&options.block_path));
         Ok(Self {
@@ -210,7 +250,7 @@ impl Follower {
 
     /// Indexes blocks until a failure, and publishes its progress in `heights`.
     pub(crate) async fn run(self, heights: Heights) -> Result<Infallible, GatewayError> {
-        let (queue, mut blocks) = mpsc::channel::<BlockEntries>(MAX_UNWRITTEN_BLOCKS);
+        let (sender, mut blocks) = mpsc::channel(MAX_UNWRITTEN_BLOCKS);
         let (written_sender, written) = watch::channel(self.chain.clone());
         let (index, mut chain) = (self.index.clone(), self.chain.clone());
         let (indexed, start_height) = (heights.indexed, self.start_height);
@@ -221,13 +261,19 @@ impl Follower {
             written.clone(),
             indexed.clone(),
         );
+        let queue = BlockQueue {
+            sender,
+            budget: Budget::new(MAX_UNWRITTEN_BYTES),
+            written,
+            received_height: heights.received,
+        };
         let writer = spawn_blocking(move || -> Result<(), IndexError> {
             loop {
                 written_sender.send_replace(chain.clone());
                 if chain.version.height >= start_height {
                     indexed.send_replace(Some(chain));
                 }
-                let Some(block) = blocks.blocking_recv() else {
+                let Some((block, _permit)) = blocks.blocking_recv() else {
                     return Ok(());
                 };
                 chain = block.chain.clone();
@@ -237,68 +283,104 @@ impl Follower {
         tokio::select! {
             biased;
             Err(error) = async { writer.await.expect("a write does not panic") } => Err(error.into()),
-            result = self.receive_blocks(queue, written, heights.received) => result,
+            result = self.receive_blocks(queue) => result,
             never = halt => match never {},
         }
     }
 
-    async fn receive_blocks(
-        mut self,
-        queue: mpsc::Sender<BlockEntries>,
-        mut written: watch::Receiver<IndexedChain>,
-        received_height: watch::Sender<u64>,
-    ) -> Result<Infallible, GatewayError> {
-        // After a failure of the writer, `run` returns its error.
-        let add_block = async |this: &mut Self, block: &Block, offset, changes: &BlockChanges| {
-            let chain = &mut this.chain;
-            let entries =
-                block_in_place(|| this.index.prepare_block(chain, block, offset, changes));
-            received_height.send_replace(chain.version.height);
-            queue.send(entries).await.ok();
-        };
-        let next_height = self.chain.version.height as usize + 1;
-        let replayed_headers = std::mem::take(&mut self.replayed_headers);
-        let mut replayed_headers = replayed_headers.into_iter().skip(next_height);
+    /// Takes blocks from the feed while it supplies them. Otherwise it executes them, and only a
+    /// background task waits for the feed (journal/f149-gateway-without-the-feed.md).
+    async fn receive_blocks(mut self, mut queue: BlockQueue) -> Result<Infallible, GatewayError> {
+        if let Some(headers) = self.replayed_headers.take() {
+            let base_height = self.client.cluster().config.base.version.height;
+            for height in self.chain.version.height + 1..=base_height {
+                let header = headers.read_header(height)?;
+                self.add_executed_block(header, &mut queue).await?;
+            }
+        }
         loop {
-            let header = match replayed_headers.next() {
-                Some(header) => header,
-                None => {
-                    let mut feed = pin!(self.client.stream_changes(self.chain.version.height + 1));
-                    loop {
-                        match feed.next().await.expect("the feed has no end") {
-                            Ok(changes) => {
-                                self.update_ledger(changes.header.version.height).await?;
-                                let (block, offset) = self.load_block(&changes.header)?;
-                                add_block(&mut self, &block, offset, &changes).await;
-                            }
-                            Err(ClientError::Api(
-                                ApiError::NotRetained { .. } | ApiError::InvalidRequest(_),
-                            )) => break,
-                            Err(cause) if cause.is_retryable() => {
-                                tracing::warn!(%cause, "waiting for the change feed");
-                                sleep(RETRY_DELAY).await;
-                            }
-                            Err(cause) => return Err(cause.into()),
+            self.follow_feed(&queue).await?;
+            let mut probe = JoinSet::new();
+            while probe.try_join_next().is_none() {
+                // The replicas keep changes for a limited time, but every header for good.
+                let height = self.chain.version.height + 1;
+                let header = wait_for_header(&self.client, Some(height)).await?;
+                self.add_executed_block(header, &mut queue).await?;
+                if probe.is_empty() {
+                    let received_height = queue.received_height.subscribe();
+                    probe.spawn(probe_feed(self.client.clone(), received_height));
+                }
+            }
+        }
+    }
+
+    /// Returns once the feed refuses the next block, or that block is overdue. The feed refuses
+    /// only after every replica has answered.
+    async fn follow_feed(&mut self, queue: &BlockQueue) -> Result<(), GatewayError> {
+        let mut feed = pin!(self.client.stream_changes(self.chain.version.height + 1));
+        loop {
+            let receive_changes = async {
+                loop {
+                    match feed.next().await.expect("the feed has no end") {
+                        Err(cause) if cause.is_retryable() => {
+                            tracing::warn!(%cause, "waiting for the change feed");
                         }
+                        result => return result,
                     }
-                    // The replicas keep changes for a limited time, but every header for good.
-                    wait_for_header(&self.client, Some(self.chain.version.height + 1)).await?
+                    sleep(RETRY_DELAY).await;
                 }
             };
-            let height = header.version.height;
-            tracing::debug!(height, "executing a block that the change feed lacks");
-            let (block, offset) = self.load_block(&header)?;
-            if written
-                .wait_for(|it| it.version.height == height - 1)
-                .await
-                .is_err()
-            {
-                return std::future::pending().await;
-            }
-            self.update_ledger(height).await?;
-            let changes = block_in_place(|| self.execute_block(&block, header))?;
-            add_block(&mut self, &block, offset, &changes).await;
+            let result = tokio::select! {
+                biased;
+                result = receive_changes => result,
+                () = wait_until_overdue(&self.client, self.chain.version.height + 1) => return Ok(()),
+            };
+            let changes = match result {
+                Err(ClientError::Api(
+                    ApiError::NotRetained { .. } | ApiError::InvalidRequest(_),
+                )) => {
+                    return Ok(());
+                }
+                result => result?,
+            };
+            self.update_ledger(changes.header.version.height).await?;
+            let (block, offset) = self.load_block(&changes.header)?;
+            self.add_block(block, offset, changes, queue).await;
         }
+    }
+
+    async fn add_executed_block(
+        &mut self,
+        header: Header,
+        queue: &mut BlockQueue,
+    ) -> Result<(), GatewayError> {
+        let height = header.version.height;
+        tracing::debug!(height, "executing a block that the change feed lacks");
+        let (block, offset) = self.load_block(&header)?;
+        let is_parent = |it: &IndexedChain| it.version.height == height - 1;
+        if queue.written.wait_for(is_parent).await.is_err() {
+            return std::future::pending().await;
+        }
+        self.update_ledger(height).await?;
+        let changes = block_in_place(|| self.execute_block(&block, header))?;
+        self.add_block(block, offset, changes, queue).await;
+        Ok(())
+    }
+
+    async fn add_block(
+        &mut self,
+        block: Block,
+        offset: u64,
+        changes: BlockChanges,
+        queue: &BlockQueue,
+    ) {
+        let chain = &mut self.chain;
+        let entries = block_in_place(|| self.index.prepare_block(chain, &block, offset, &changes));
+        drop((block, changes));
+        queue.received_height.send_replace(chain.version.height);
+        let permit = queue.budget.reserve(entries.count_bytes()).await;
+        // After a failure of the writer, `run` returns its error.
+        queue.sender.send((entries, permit)).await.ok();
     }
 
     /// Computes the changes of `block` from the indexed state of its parent.

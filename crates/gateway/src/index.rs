@@ -7,6 +7,7 @@
 mod checks;
 mod layout;
 mod recent;
+mod rejections;
 mod store;
 mod stripe;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub(crate) use self::layout::{Position, Receipt, StoredResult};
 pub(crate) use self::recent::RecentBlock;
 use self::{
     recent::RecentBlocks,
+    rejections::Rejections,
     store::{Entry, Store},
     stripe::Stripe,
 };
@@ -45,6 +47,8 @@ use crate::ErrorDetail;
 const STRIPE_COUNT: usize = 16;
 /// The writes of a database stall during each of its syncs. This many blocks can wait for that.
 pub(crate) const MAX_UNWRITTEN_BLOCKS: usize = 32;
+/// About the entries of that many blocks at the base load.
+pub(crate) const MAX_UNWRITTEN_BYTES: u32 = 256 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 
 /// A failure of the index.
@@ -89,6 +93,13 @@ impl IndexError {
             (path, cause) => Self::Database { path, cause },
         }
     }
+
+    fn into_write_failure(self) -> Self {
+        match self {
+            Self::Database { path, cause } => Self::Write { path, cause },
+            other => other,
+        }
+    }
 }
 
 /// Selects a list of transactions.
@@ -105,6 +116,12 @@ pub(crate) struct BlockEntries {
     entries: StripeEntries,
     result: ResultId,
     pub(crate) chain: IndexedChain,
+}
+
+impl BlockEntries {
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.entries.iter().flatten().map(Entry::count_bytes).sum()
+    }
 }
 
 fn find_stripe(hash: &Hash) -> usize {
@@ -130,8 +147,8 @@ fn identify_result(header: &Header, ledger: Ledger) -> ResultId {
 
 pub(crate) struct Index {
     stripes: Vec<Stripe>,
-    /// By id. A rejection cannot be derived from the blocks, so it is synced.
-    rejections: Store,
+    /// A rejection cannot be derived from the blocks, so it is synced.
+    rejections: Rejections,
     recent_blocks: Mutex<RecentBlocks>,
     /// Locked, because opening an index may replace its databases.
     _directory: File,
@@ -163,11 +180,9 @@ impl Index {
         };
         let stripes = (0..STRIPE_COUNT).into_par_iter().map(open_stripe);
         let stripes: Vec<_> = stripes.collect::<Result<_, _>>()?;
-        let mut rejections = Store::open(&directory.join("rejections"), MEMTABLE_BYTES)?;
         // Only a stripe can show which chain the rejections are of.
-        if (stripes.iter()).all(|it| matches!(it.read_progress(), Ok(None))) {
-            rejections = rejections.clear(MEMTABLE_BYTES)?;
-        }
+        let is_new = (stripes.iter()).all(|it| matches!(it.read_progress(), Ok(None)));
+        let rejections = Rejections::open(directory, !is_new)?;
         Ok(Self {
             stripes,
             rejections,
@@ -393,8 +408,7 @@ impl Index {
     }
 
     pub(crate) fn find_rejection(&self, id: &Hash) -> Result<Option<ErrorDetail>, IndexError> {
-        let bytes = self.rejections.read_value(&id.0)?;
-        bytes.map(|it| decode_value(&it)).transpose()
+        self.rejections.find_cause(id)
     }
 
     /// Returns once `rejections` are durable.
@@ -402,10 +416,6 @@ impl Index {
         &self,
         rejections: &[(Hash, ErrorDetail)],
     ) -> Result<(), IndexError> {
-        let entries = rejections
-            .iter()
-            .map(|(id, cause)| Entry::new(&id.0, &encode_value(cause)));
-        self.rejections
-            .write_entries(entries.collect(), PersistMode::SyncData)
+        self.rejections.write_causes(rejections)
     }
 }

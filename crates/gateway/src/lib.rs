@@ -3,6 +3,7 @@
 //! [`run_gateway`] passes transactions to a mempool, and answers from an index of the committed
 //! blocks. [`GatewayClient`] calls a gateway.
 
+mod budget;
 mod client;
 mod follower;
 mod index;

@@ -29,6 +29,7 @@ pub(crate) fn decode_hex(text: &str) -> Result<Vec<u8>, hex::FromHexError> {
 
 /// Returns the transactions in the `body` of `POST /v1/transactions`, or why it is invalid.
 pub fn parse_submission(body: &[u8]) -> Result<Vec<Bytes>, String> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let Submission { transactions } = serde_json::from_slice(body)
         .map_err(|cause| format!("expected {{\"transactions\": [HEX, ...]}}: {cause}"))?;
     let count = transactions.len();
@@ -247,7 +248,7 @@ pub struct HistoryEntry {
 /// Committed transactions, newest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryPage {
-    /// The transactions of this page.
+    /// The transactions of this page. Large ones end it before `limit`.
     pub transactions: Vec<HistoryEntry>,
     /// The `cursor` of the next page; null on the last one.
     pub next_cursor: Option<String>,
@@ -258,7 +259,7 @@ pub struct HistoryPage {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PageQuery {
-    /// The number of transactions, from 1 to 1,000; by default 100.
+    /// The maximum number of transactions, from 1 to 1,000; by default 100.
     pub limit: Option<usize>,
     /// The `next_cursor` of the previous page.
     pub cursor: Option<String>,

@@ -1,39 +1,30 @@
-//! Starting the gateway, and accepting connections.
+//! Starting the gateway, and what its handlers share.
 
+mod budgets;
+mod connections;
 mod error;
 mod limits;
+mod pages;
 mod proofs;
 mod routes;
 mod transactions;
 
-use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc};
 
-use axum::{Router, extract::ConnectInfo, http::StatusCode};
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use axum::http::StatusCode;
 use kiroa_client::{Client, ClientError};
 use kiroa_sequencer::MempoolClient;
-use tokio::{
-    net::TcpListener,
-    sync::{Semaphore, mpsc},
-    task::spawn_blocking,
-    time::sleep,
-};
-use tower::ServiceExt;
+use tokio::{net::TcpListener, sync::mpsc, task::spawn_blocking};
 
-use self::{error::HttpError, limits::RateLimiter};
+use self::{
+    budgets::Budgets, connections::accept_connections, error::HttpError, limits::RateLimiter,
+};
 pub use self::{limits::RateLimits, routes::describe_api};
 use crate::{
     follower::{Follower, Heights},
     index::{Index, IndexError, IndexedChain},
     states::StateResolver,
 };
-
-/// Each connection has one request at a time, so this also bounds the memory of requests.
-const MAX_CONNECTIONS: usize = 1024;
-/// Also closes a connection that is idle for this long.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Settings of [`run_gateway`].
 #[derive(Clone, Debug)]
@@ -77,6 +68,14 @@ pub enum GatewayError {
         /// The failure.
         cause: String,
     },
+    /// The execution of the blocks up to a restored height cannot use its disk.
+    #[error("cannot use a temporary file in {directory}: {detail}")]
+    ScratchFile {
+        /// The directory of the index.
+        directory: PathBuf,
+        /// The failure.
+        detail: String,
+    },
     /// The index is of another chain or history.
     #[error(
         "the index differs from the cluster at height {0}; a new index would follow the cluster. It needs the genesis and every block from height 1, so move this one away instead of deleting it"
@@ -103,6 +102,7 @@ struct Gateway {
     mempool: MempoolClient,
     block_path: PathBuf,
     limiter: RateLimiter,
+    budgets: Budgets,
     /// Ends the gateway after a handler's write has failed.
     write_failures: mpsc::Sender<IndexError>,
 }
@@ -149,7 +149,8 @@ impl Gateway {
         io::Error::other(format!("cannot use {}: {cause}", self.block_path.display())).into()
     }
 
-    /// Runs `read`, which may wait for the disk, outside the threads that serve connections.
+    /// Runs `read`, which may wait for the disk, outside the threads that serve connections. It
+    /// continues after its request is cancelled, so it must own its reservation.
     async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Self) -> Result<T, HttpError> + Send + 'static,
@@ -157,38 +158,6 @@ impl Gateway {
         let gateway = self.clone();
         let task = spawn_blocking(move || read(&gateway));
         task.await.map_err(io::Error::other)?
-    }
-}
-
-async fn accept_connections(listener: TcpListener, router: Router) -> Infallible {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    loop {
-        let permit = permits.clone().acquire_owned().await;
-        let (stream, peer) = match listener.accept().await {
-            Ok(connection) => connection,
-            Err(cause) => {
-                tracing::warn!(%cause, "cannot accept a connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        stream.set_nodelay(true).ok();
-        let router = router.clone();
-        let service = hyper::service::service_fn(move |mut request| {
-            request.extensions_mut().insert(ConnectInfo(peer));
-            router.clone().oneshot(request)
-        });
-        tokio::spawn(async move {
-            let mut builder = http1::Builder::new();
-            builder
-                .timer(TokioTimer::new())
-                .header_read_timeout(HEADER_TIMEOUT);
-            let connection = builder.serve_connection(TokioIo::new(stream), service);
-            if let Err(cause) = connection.await {
-                tracing::debug!(%peer, %cause, "a connection failed");
-            }
-            drop(permit);
-        });
     }
 }
 
@@ -210,6 +179,7 @@ pub async fn run_gateway(
         mempool: MempoolClient::new(options.mempool_address),
         block_path: options.block_path.clone(),
         limiter: RateLimiter::new(options.rate_limits),
+        budgets: Budgets::new(),
         write_failures,
     });
     // Dropping the set ends its tasks.

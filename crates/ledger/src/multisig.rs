@@ -62,7 +62,9 @@ pub enum SigningError {
     #[error("the transaction's body is malformed")]
     MalformedBody,
     /// The key has no role in the transaction.
-    #[error("{0} is not the sender, a payer or a member of either")]
+    #[error(
+        "{0} is not the sender, a payer, or a member of a k-of-n account that the transaction describes"
+    )]
     NotASigner(Hash),
     /// The key is neither the account nor one of its members, or the account is not a signer.
     #[error("{public_key} cannot sign this transaction for {account}")]
@@ -85,6 +87,9 @@ pub enum SigningError {
     /// The signature does not verify.
     #[error("the signature of {0} is invalid for this body")]
     InvalidSignature(Hash),
+    /// The members are not distinct.
+    #[error("the members must be distinct, but {0} is repeated")]
+    RepeatedMember(Hash),
 }
 
 /// An account that needs the signatures of `threshold` of its members. Its address is a hash of
@@ -99,6 +104,9 @@ impl Multisig {
     /// Describes the account of `members`, which are public keys in any order.
     pub fn new(threshold: u8, mut members: Vec<Address>) -> Result<Self, SigningError> {
         members.sort_unstable();
+        if let Some(pair) = members.windows(2).find(|it| it[0] == it[1]) {
+            return Err(SigningError::RepeatedMember(Hash(pair[0])));
+        }
         match is_policy_valid(threshold, &members) {
             true => Ok(Self { threshold, members }),
             false => Err(SigningError::InvalidPolicy {
@@ -311,6 +319,20 @@ impl PartialTransaction {
                 second: Hash(second),
             }),
         }
+    }
+
+    /// Lists each signer that lacks signatures, with their number.
+    pub fn list_missing_signatures(&self) -> Vec<(Address, usize)> {
+        let count_missing = |signer: &Address| {
+            let threshold = self.find_account(signer).map_or(1, |it| it.threshold);
+            let count = self.signatures.keys().filter(|it| it.0 == *signer).count();
+            (*signer, usize::from(threshold).saturating_sub(count))
+        };
+        let mut missing = Vec::from_iter(self.decode_body().iter_signers().map(count_missing));
+        missing.retain(|it| it.1 > 0);
+        // The fee payer may repeat the sender.
+        missing.dedup();
+        missing
     }
 
     /// Returns the encoded transaction, or `None` while a signature is missing.

@@ -349,7 +349,9 @@ pub enum ApiError {
     RunUnavailable { height: u64, shard: u16 },
     #[error("height {height} is not committed; the committed height is {committed_height}")]
     NotCommitted { height: u64, committed_height: u64 },
-    #[error("height {height} is no longer retained")]
+    #[error(
+        "height {height} is no longer retained; replicas keep only recent heights, and none below that of a restore, an import or a join"
+    )]
     NotRetained { height: u64 },
     #[error("the cluster takes no block above height {halt_height}, its coordinator.halt_height")]
     Halted { halt_height: u64 },

@@ -21,6 +21,19 @@ pub struct BlockResult {
     pub statuses: Vec<u8>,
 }
 
+impl BlockResult {
+    pub(crate) fn new(parent: &Header, block: &Block, statuses: Vec<u8>, state_root: Hash) -> Self {
+        let block_hash = block.compute_hash();
+        let header = Header {
+            version: parent.version.derive_child(&block_hash),
+            block_hash,
+            state_root,
+            receipts_root: Hash::digest(&statuses),
+        };
+        Self { header, statuses }
+    }
+}
+
 /// The state after a sequence of blocks. Cloning takes constant time, and clones share memory.
 #[derive(Clone)]
 pub struct Reference {
@@ -49,17 +62,9 @@ impl Reference {
             &sort_updates(changes.iter().map(|(key, value)| (key, value))),
             0,
         );
-        let block_hash = block.compute_hash();
-        self.header = Header {
-            version: self.header.version.derive_child(&block_hash),
-            block_hash,
-            state_root: self.tree.get_root(),
-            receipts_root: Hash::digest(&statuses),
-        };
-        Ok(BlockResult {
-            header: self.header,
-            statuses,
-        })
+        let result = BlockResult::new(&self.header, block, statuses, self.tree.get_root());
+        self.header = result.header;
+        Ok(result)
     }
 
     /// Returns the header of the last block, or of genesis.

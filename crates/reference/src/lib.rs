@@ -5,17 +5,20 @@
 //! this crate's own trie code and scalar BLAKE3.
 //!
 //! [`Reference`] holds the whole state and yields a root for each block. [`StreamingReference`]
-//! holds only the keys that the blocks access, for states that exceed memory.
+//! holds only the keys that the blocks access, for states that exceed memory. [`PagedReference`]
+//! yields a root for each block, with the state in a file.
 
 mod bins;
 mod execution;
 mod in_memory;
+mod paged;
 mod root;
 mod streaming;
 mod tree;
 
 pub use execution::{DeclaredBlock, HeightError, RefusedBlock};
 pub use in_memory::{BlockResult, Reference};
+pub use paged::{PagedError, PagedReference};
 pub use root::{hash_children, hash_subtree};
 pub use streaming::{
     AccessedKeys, DEFAULT_PASS_RECORD_COUNT, StateChanges, StateRoots, StreamingError,

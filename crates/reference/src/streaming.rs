@@ -22,7 +22,7 @@ use crate::{
 /// The number of records that one pass holds by default: about 3 GB of balances.
 pub const DEFAULT_PASS_RECORD_COUNT: u64 = 1 << 26;
 
-fn create_partitioning(partition_count: u64) -> Partitioning {
+pub(crate) fn create_partitioning(partition_count: u64) -> Partitioning {
     let partition_count = partition_count
         .clamp(1, MAX_PARTITIONS as u64)
         .next_power_of_two();

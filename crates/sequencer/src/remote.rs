@@ -7,13 +7,15 @@ use bytes::Bytes;
 use kiroa_mempool::Refusal;
 use kiroa_types::{Hash, Key};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::timeout};
 
 use crate::{MempoolAnswer, MempoolService};
 
 /// A change of the messages needs another path.
 const PATH: &str = "/kiroa/mempool/v1";
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Below [`CALL_TIMEOUT`], so that the caller learns what the mempool was waiting for.
+const CLUSTER_TIMEOUT: Duration = Duration::from_millis(4500);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
@@ -39,10 +41,19 @@ async fn handle_request(
             transactions,
             min_height,
         } => {
-            service.wait_for_height(min_height).await;
-            match service.admit_transactions(&transactions).await {
-                Ok(answer) => Ok(encode_message(&answer)),
-                Err(cause) => Err((StatusCode::SERVICE_UNAVAILABLE, cause.to_string())),
+            let admission = async {
+                service.wait_for_height(min_height).await;
+                service.admit_transactions(&transactions).await
+            };
+            match timeout(CLUSTER_TIMEOUT, admission).await {
+                Ok(Ok(answer)) => Ok(encode_message(&answer)),
+                Ok(Err(cause)) => Err((StatusCode::SERVICE_UNAVAILABLE, cause.to_string())),
+                Err(_) => Err((
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    format!(
+                        "no answer within {CLUSTER_TIMEOUT:?}; it is overloaded or lacks a quorum, see `kiroa status`"
+                    ),
+                )),
             }
         }
         Request::Contains(id) => Ok(encode_message(&service.contains(&id))),
@@ -62,10 +73,21 @@ pub async fn serve_mempool(listener: TcpListener, service: MempoolService) -> io
 
 /// A failed call to a mempool. It may have stored the transactions.
 #[derive(Debug, thiserror::Error)]
-#[error("the mempool at {address} is unavailable: {detail}")]
+#[error("the mempool at {address} {}: {detail}", match is_cluster_unavailable {
+    true => "cannot check transactions on the cluster",
+    false => "is unavailable",
+})]
 pub struct MempoolError {
     address: SocketAddr,
     detail: String,
+    is_cluster_unavailable: bool,
+}
+
+impl MempoolError {
+    /// Returns whether the mempool has answered that its call to the cluster failed.
+    pub fn is_cluster_unavailable(&self) -> bool {
+        self.is_cluster_unavailable
+    }
 }
 
 /// Calls the methods of a [`MempoolService`] in another process.
@@ -87,10 +109,15 @@ impl MempoolClient {
     }
 
     async fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, MempoolError> {
+        let mut is_cluster_unavailable = false;
         let call = async {
             let call = self.http.post(format!("http://{}{PATH}", self.address));
             let response = call.body(encode_message(&request)).send().await?;
             let (status, body) = (response.status(), response.bytes().await?);
+            if status == StatusCode::SERVICE_UNAVAILABLE {
+                is_cluster_unavailable = true;
+                return Err(String::from_utf8_lossy(&body).into());
+            }
             if !status.is_success() {
                 return Err(format!("{status}: {}", String::from_utf8_lossy(&body)).into());
             }
@@ -101,6 +128,7 @@ impl MempoolClient {
             MempoolError {
                 address: self.address,
                 detail: causes.last().unwrap_or(&*error).to_string(),
+                is_cluster_unavailable,
             }
         })
     }

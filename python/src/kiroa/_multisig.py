@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import NamedTuple
 
 from kiroa._encoding import check_bytes32, compute_digest
@@ -19,7 +20,10 @@ class Multisig:
 
     def __init__(self, threshold: int, members: Iterable[bytes]) -> None:
         members = tuple(sorted(check_bytes32("member", member) for member in members))
-        if not 1 <= threshold <= len(set(members)) == len(members) <= _MAX_MEMBERS:
+        for first, second in pairwise(members):
+            if first == second:
+                raise ValueError(f"members must be distinct, but {first.hex()} is repeated")
+        if not 1 <= threshold <= len(members) <= _MAX_MEMBERS:
             raise ValueError(
                 f"expected 1 to {_MAX_MEMBERS} distinct members and a threshold from 1 to their "
                 f"number, found {len(members)} members and threshold {threshold}"

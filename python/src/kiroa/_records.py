@@ -20,7 +20,7 @@ class ChainConfig(NamedTuple):
 
 
 class Asset(NamedTuple):
-    """The issuer of an asset and the sum of its balances."""
+    """The issuer of an asset and the sum of its balances and open holds."""
 
     issuer: bytes
     supply: int

@@ -5,10 +5,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kiroa_harness::{OutputFile, read_text};
 use kiroa_ledger::{Transaction, encode_timestamp};
 use kiroa_types::{BLOCK_FILE_MAGIC, Block, BlockContext, Hash, encode_batch};
+
+use super::signing::{describe_missing_signatures, parse_partial};
 
 /// Put signed transactions in one block, and write it as a block file for `kiroa submit`.
 #[derive(Debug, clap::Args)]
@@ -35,6 +37,11 @@ pub(crate) struct Arguments {
 }
 
 fn parse_transaction(text: &str, is_well_formed: fn(&[u8]) -> bool) -> Result<Vec<u8>> {
+    if text.starts_with('{')
+        && let Some(missing) = describe_missing_signatures(&parse_partial(text)?)
+    {
+        bail!("this partial transaction still needs {missing}; pass it to `kiroa sign`");
+    }
     let digits = (text.strip_prefix("0x").or(text.strip_prefix("0X"))).unwrap_or(text);
     let bytes = hex::decode(digits).context("expected one transaction in hex")?;
     ensure!(

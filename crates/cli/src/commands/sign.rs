@@ -12,7 +12,7 @@ use kiroa_types::Hash;
 
 use super::{
     key::load_key,
-    signing::{parse_partial, print_transaction},
+    signing::{describe_missing_signatures, parse_partial, print_transaction},
 };
 
 /// Add a signature to partial transactions, such as those of a k-of-n account.
@@ -109,6 +109,11 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             };
             match account {
                 Err(error @ SigningError::SeveralAccounts { .. }) => bail!("{error} with --for"),
+                Err(error @ (SigningError::NotASigner(_) | SigningError::NotAMember { .. })) => {
+                    bail!(
+                        "{error}. Members can sign only for a k-of-n account whose file was given as --key, --fee-payer or --account"
+                    )
+                }
                 account => Ok((Hash(account?), partial)),
             }
         };
@@ -121,6 +126,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             "signed for {account}: {}",
             describe_body(&partial.decode_body())
         )?;
+        if let Some(missing) = describe_missing_signatures(partial) {
+            writeln!(io::stderr(), "it still needs {missing}")?;
+        }
         print_transaction(partial)
     })
 }

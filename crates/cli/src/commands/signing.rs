@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_gateway::GatewayClient;
 use kiroa_ledger::{
-    Address, ChainConfig, Operation, PartialTransaction, RecordId, TransactionBody, decode_counter,
+    Address, ChainConfig, Operation, PartialTransaction, RecordId, Transaction, TransactionBody,
+    decode_counter,
 };
 use kiroa_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,10 @@ struct PartialFile {
 }
 
 pub(super) fn parse_partial(line: &str) -> Result<PartialTransaction> {
+    ensure!(
+        !hex::decode(line.trim()).is_ok_and(|it| Transaction::parse(&it).is_some()),
+        "this transaction has all its signatures already"
+    );
     let file: PartialFile = serde_json::from_str(line).context(
         "expected a partial transaction, the JSON that `kiroa pay` and similar commands print",
     )?;
@@ -95,6 +100,17 @@ pub(super) fn parse_partial(line: &str) -> Result<PartialTransaction> {
         }
     }
     Ok(partial)
+}
+
+/// Returns the signatures that `partial` lacks, such as `1 signature for ADDRESS`, if any.
+pub(super) fn describe_missing_signatures(partial: &PartialTransaction) -> Option<String> {
+    let describe_account = |(account, count)| match count {
+        1 => format!("1 signature for {}", Hash(account)),
+        _ => format!("{count} signatures for {}", Hash(account)),
+    };
+    let missing = partial.list_missing_signatures();
+    let parts = Vec::from_iter(missing.into_iter().map(describe_account));
+    (!parts.is_empty()).then(|| parts.join(", "))
 }
 
 /// Prints one line: the transaction in hex, or JSON while a signature is missing.

@@ -3,6 +3,7 @@
 use indicatif::HumanCount;
 use kiroa_client::ClusterStatus;
 use kiroa_harness::{Distribution, NodeHistory, format_voting_status};
+use kiroa_protocol::api::Standing;
 use kiroa_types::NodeId;
 use ratatui::{
     Frame,
@@ -93,11 +94,12 @@ fn describe_state(node: NodeId, coordinator_index: u16, status: &ClusterStatus) 
         NodeId::Shard(_) => return ("unused".into(), false),
         NodeId::State { .. } => {
             let replica = status.replicas.iter().find(|replica| replica.node == node);
-            format_voting_status(replica.and_then(|replica| replica.standing))
+            let standing = replica.and_then(|replica| replica.standing);
+            let is_healthy = matches!(standing, Some(Standing::Voting | Standing::Spare));
+            return (format_voting_status(standing), is_healthy);
         }
     };
-    let is_healthy = !matches!(node, NodeId::State { .. }) || state == "voting";
-    (state, is_healthy)
+    (state, true)
 }
 
 fn list_figures(node: NodeId, window: &NodeWindow, history: &NodeHistory) -> [String; 7] {
@@ -261,6 +263,37 @@ mod tests {
             "{lines:#?}"
         );
         assert_eq!(render_lines(&overview, 2, 5).len(), 2);
+    }
+
+    #[test]
+    fn voters_and_idle_spares_are_healthy() {
+        use Standing::{Learner, Spare, Voting};
+        let standings = [Some(Voting), Some(Spare), Some(Learner), None];
+        let (mut overview, mut replicas) = (Overview::default(), Vec::new());
+        for (index, standing) in standings.into_iter().enumerate() {
+            let node = format!("state-0-{index}").parse().unwrap();
+            overview.add_interval(node, create_interval(0, None));
+            replicas.push(kiroa_protocol::api::ReplicaSummary {
+                node,
+                standing,
+                durable_height: 0,
+                damage: None,
+            });
+        }
+        let status = ClusterStatus {
+            is_active: true,
+            epoch: 1,
+            committed: kiroa_types::Header::from_genesis_root(kiroa_types::Hash::ZERO),
+            rules: Default::default(),
+            problem: None,
+            usable_shards: Vec::new(),
+            replicas,
+            partitions: Vec::new(),
+            awaited_nodes: Vec::new(),
+        };
+        overview.status = Some(Ok((0, status)));
+        let lines = render_lines(&overview, 24, 0);
+        assert!(lines[1].contains("2 of 4 nodes healthy"), "{lines:#?}");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! `kiroa devnet` and its gateway.
 
+mod bounds;
 mod commands;
 mod faults;
 mod network;

@@ -95,6 +95,20 @@ fn tutorial_commands_print_what_the_page_shows() {
 }
 
 #[test]
+fn tutorial_network_starts_again_with_the_same_commands() {
+    let page = read_page("tutorial.md");
+    let steps = Vec::from_iter(page.split("\n## "));
+    let output = run_page(&[1, 2, 3, 8, 3, 8, 3, 8].map(|it| steps[it]).concat());
+    assert_eq!(output.matches("{\"chain_id\":7,").count(), 3, "{output}");
+}
+
+#[test]
+fn administration_examples_succeed_in_order() {
+    let output = run_page(&read_page("administration.md"));
+    assert_eq!(output.matches("\"success\"").count(), 7, "{output}");
+}
+
+#[test]
 fn commands_for_a_block_by_hand_print_what_the_page_shows() {
     let (tutorial, page) = (read_page("tutorial.md"), read_page("cli.md"));
     let preparation = tutorial.split("## 3.").next().unwrap();
@@ -104,8 +118,8 @@ fn commands_for_a_block_by_hand_print_what_the_page_shows() {
     assert_page_output(&[preparation, section.unwrap()].concat());
 }
 
-/// Runs the shell blocks of `page`, whose output must have the lines of its text blocks.
-fn assert_page_output(page: &str) {
+/// Runs the shell blocks of `page`, which must succeed, and returns their output.
+fn run_page(page: &str) -> String {
     let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(8).unwrap());
     let init = format!("kiroa init --base-port {}", ports.base_port);
     let script = list_code_lines(page, "sh")
@@ -130,7 +144,12 @@ fn assert_page_output(page: &str) {
             .env("no_proxy", "127.0.0.1")
             .current_dir(&directory),
     );
-    let output = String::from_utf8(output).unwrap();
+    String::from_utf8(output).unwrap()
+}
+
+/// Runs the shell blocks of `page`, whose output must have the lines of its text blocks.
+fn assert_page_output(page: &str) {
+    let output = run_page(page);
     let (mut lines, patterns) = (output.lines(), list_code_lines(page, "text"));
     assert!(patterns.len() > 8);
     for pattern in patterns {
@@ -248,4 +267,44 @@ fn pay_refuses_missing_and_invalid_fields() {
             cause,
         );
     }
+}
+
+#[test]
+fn errors_name_missing_signatures_accounts_and_repeated_members() {
+    let wallet = Wallet::new();
+    let [second, third] =
+        ["second", "third"].map(|it| wallet.run_command(&format!("key new {it}")));
+    let create_account = format!("key multisig board --threshold 2 {ADDRESS} {second}");
+    assert_refused(
+        &mut wallet.create_command(&format!("{create_account} {second}")),
+        &format!("{second} is repeated"),
+    );
+    let board = wallet.run_command(&format!("{create_account} {third}"));
+    let flags = "--chain-id 1 --fee 1 --nonce 0";
+    let unsigned = wallet.run_command(&format!("pay --key board --to {third} --amount 5 {flags}"));
+    wallet.write_file("unsigned", &unsigned);
+    let output = wallet
+        .create_command("sign --key second unsigned")
+        .output()
+        .unwrap();
+    let cause = format!("still needs 1 signature for {board}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&cause));
+    wallet.write_file("payments.txt", str::from_utf8(&output.stdout).unwrap());
+    for arguments in ["transaction submit payments.txt", &format_pack("")] {
+        assert_refused(&mut wallet.create_command(arguments), &cause);
+    }
+    wallet.write_file(
+        "complete",
+        &wallet.run_command("sign --key third payments.txt"),
+    );
+    assert_refused(
+        &mut wallet.create_command("sign --key account.key complete"),
+        "has all its signatures",
+    );
+    let exchange = format!("exchange --key account.key --leg {board}:{ADDRESS}:0:5 {flags}");
+    wallet.write_file("exchange", &wallet.run_command(&exchange));
+    assert_refused(
+        &mut wallet.create_command("sign --key third exchange"),
+        "--account",
+    );
 }

@@ -62,23 +62,36 @@ impl Index {
         block_path: &Path,
     ) -> Result<(), GatewayError> {
         let heights = self.find_unnumbered_heights(indexed_height);
-        if !heights.is_empty() {
-            tracing::info!(?heights, "checking the index of an earlier release");
+        if heights.is_empty() {
+            return Ok(());
         }
-        (heights.into_par_iter()).try_for_each(|height| self.check_block(height, block_path))
+        tracing::info!(?heights, "checking the index of an earlier release");
+        let count_unread = |height| Ok(u64::from(!self.check_block(height, block_path)?));
+        let counts = heights.into_par_iter().map(count_unread);
+        let block_count = counts.sum::<Result<u64, GatewayError>>()?;
+        if block_count > 0 {
+            // Only the requests that read these blocks fail, as with an index of numbered writes.
+            tracing::warn!(
+                block_count,
+                "cannot compare the index with damaged or missing blocks"
+            );
+        }
+        // The first numbered write ends these checks, so no journal may be the only copy by then.
+        let stripes = self.stripes.par_iter();
+        Ok(stripes.try_for_each(|it| it.store.flush_memtable())?)
     }
 
-    /// A stripe's write of a block is atomic, so one of its keys proves all the others.
-    fn check_block(&self, height: u64, block_path: &Path) -> Result<(), GatewayError> {
+    /// Returns whether the block file has the block of `height`. A stripe's write of a block is
+    /// atomic, so one of its keys proves all the others.
+    fn check_block(&self, height: u64, block_path: &Path) -> Result<bool, GatewayError> {
         let report_gap =
             |index: usize| IndexError::Incomplete(self.stripes[index].store.path.clone());
         let result = self.find_result(height)?;
         let result = result.ok_or_else(|| report_gap(find_stripe(&hash_height(height))))?;
         let block = File::open(block_path).and_then(|file| result.read_block(&file));
-        if (block.as_ref()).is_err_and(|it| it.kind() == ErrorKind::InvalidData) {
-            // Only the requests that read this block fail, as with an index of numbered writes.
-            tracing::warn!(height, "cannot compare the index with a damaged block");
-            return Ok(());
+        let kind = block.as_ref().err().map(|it| it.kind());
+        if let Some(ErrorKind::InvalidData | ErrorKind::UnexpectedEof) = kind {
+            return Ok(false);
         }
         let block = block.map_err(|cause| GatewayError::BlockFile {
             path: block_path.to_owned(),
@@ -108,6 +121,6 @@ impl Index {
                 return Err(report_gap(index).into());
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

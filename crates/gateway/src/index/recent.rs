@@ -10,6 +10,8 @@ use super::Receipt;
 
 /// Covers the blocks that wait to be written, and a few more.
 const RECENT_BLOCK_COUNT: usize = super::MAX_UNWRITTEN_BLOCKS + 8;
+/// About 150 MB. The last block stays even if it has more.
+const RECENT_RECEIPT_COUNT: usize = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct RecentBlock {
@@ -26,7 +28,13 @@ pub(super) struct RecentBlocks(VecDeque<Arc<RecentBlock>>);
 impl RecentBlocks {
     pub(super) fn push_block(&mut self, block: RecentBlock) {
         self.0.push_front(Arc::new(block));
-        self.0.truncate(RECENT_BLOCK_COUNT);
+        let mut receipt_count = 0;
+        let is_within_limit = |block: &&Arc<RecentBlock>| {
+            receipt_count += block.receipts.capacity();
+            receipt_count <= RECENT_RECEIPT_COUNT
+        };
+        let block_count = self.0.iter().take_while(is_within_limit).count();
+        self.0.truncate(block_count.clamp(1, RECENT_BLOCK_COUNT));
     }
 
     pub(super) fn find_receipt(&self, id: &Hash) -> Option<Receipt> {

@@ -51,6 +51,10 @@ impl Entry {
             value: value.into(),
         }
     }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.key.len() + self.value.len()
+    }
 }
 
 /// It has a single keyspace, so that a crash leaves a prefix of its writes. Damage may not.
@@ -111,7 +115,7 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// Removes whatever is at `path`. It is renamed first, so that an interruption leaves all or none.
-fn remove_database(path: &Path) -> io::Result<()> {
+pub(super) fn remove_database(path: &Path) -> io::Result<()> {
     let removed_path = path.with_extension("removed");
     if removed_path.try_exists()? {
         fs::remove_dir_all(&removed_path)?;
@@ -175,9 +179,9 @@ impl Store {
         IndexError::from_database(&self.path, cause)
     }
 
-    #[cfg(test)]
-    pub(super) fn flush_memtable(&self) {
-        self.entries.rotate_memtable_and_wait().unwrap();
+    /// Returns once the tables have every write, so that damage to a journal loses none of them.
+    pub(super) fn flush_memtable(&self) -> Result<(), IndexError> {
+        (self.entries.rotate_memtable_and_wait()).map_err(|it| self.locate_error(it))
     }
 
     /// Counts the keys that begin with `prefix`.

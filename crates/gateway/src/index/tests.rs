@@ -311,10 +311,10 @@ fn check_damaged_files(name: &str) {
     let cause = ErrorDetail::new("nonce_used", "");
     index.store_rejections(&[(rival.id, cause)]).unwrap();
     let stores = index.stripes.iter().map(|it| &it.store);
-    let store = stores
-        .chain([&index.rejections])
-        .find(|it| it.path == directory);
-    store.unwrap().flush_memtable();
+    let rejections = index.rejections.stores.read();
+    let store = stores.chain(&*rejections).find(|it| it.path == directory);
+    store.unwrap().flush_memtable().unwrap();
+    drop(rejections);
     drop(index);
     drop(fixture.open_index(BLOCK_COUNT).unwrap());
     let mut files = Vec::new();
@@ -418,4 +418,50 @@ fn index_that_an_earlier_release_continued_needs_no_header_below_the_base() {
     }
     assert_eq!(index.list_end_heights(1).unwrap(), [1, 3].into());
     assert_eq!(index.list_end_heights(2).unwrap(), [3].into());
+}
+
+/// That release could continue a restored chain with a new block file.
+#[test]
+fn index_of_an_earlier_release_opens_with_a_block_file_that_lacks_its_blocks() {
+    let fixture = Fixture::new();
+    drop(fixture.open_index(BLOCK_COUNT).unwrap());
+    fixture.remove_write_numbers();
+    fs::write(fixture.get_path("blocks.bin"), BLOCK_FILE_MAGIC).unwrap();
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    fixture.check_answers(index).unwrap();
+}
+
+#[test]
+fn checked_writes_of_an_earlier_release_survive_later_damage_to_their_journal() {
+    let fixture = Fixture::new();
+    drop(fixture.open_index(3).unwrap());
+    fixture.remove_write_numbers();
+    let name = format!("index/stripe-{}/0.jnl", find_stripe(&Hash(PAYEE)));
+    let journal = fixture.get_path(&name);
+    let unnumbered_length = find_written_length(&journal) as usize;
+    drop(fixture.open_index(BLOCK_COUNT).unwrap());
+    // The journal was rotated at the upgrade, and the older one has a sector of zeros.
+    let mut bytes = fs::read(&journal).unwrap();
+    bytes.truncate(find_written_length(&journal) as usize);
+    let numbered_bytes = bytes.split_off(unnumbered_length);
+    fs::write(journal.with_file_name("1.jnl"), numbered_bytes).unwrap();
+    bytes[..512].fill(0);
+    fs::write(&journal, bytes).unwrap();
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    fixture.check_answers(index).unwrap();
+}
+
+#[test]
+fn recent_blocks_are_bounded_by_their_receipts() {
+    let mut blocks = RecentBlocks::default();
+    for (height, receipt_count) in [(1, 400_000), (2, 400_000), (3, 400_000), (4, 1_100_000)] {
+        let mut block = RecentBlock {
+            height,
+            ..RecentBlock::default()
+        };
+        block.receipts.reserve(receipt_count);
+        blocks.push_block(block);
+        assert!(blocks.list_blocks(height - 1, height).is_some());
+        assert_eq!(blocks.list_blocks(0, height).is_some(), height < 3);
+    }
 }

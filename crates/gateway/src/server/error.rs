@@ -65,11 +65,11 @@ impl From<io::Error> for HttpError {
 
 impl From<MempoolError> for HttpError {
     fn from(cause: MempoolError) -> Self {
-        Self::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "mempool_unavailable",
-            cause,
-        )
+        let code = match cause.is_cluster_unavailable() {
+            true => "cluster_unavailable",
+            false => "mempool_unavailable",
+        };
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, code, cause)
     }
 }
 

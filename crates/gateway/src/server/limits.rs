@@ -69,6 +69,13 @@ impl RateLimiter {
         }
     }
 
+    /// Charges a read of `count` transactions, or as many as the limit ever permits at once, and
+    /// returns that number.
+    pub(super) fn admit_read(&self, client: IpAddr, count: usize) -> Result<usize, HttpError> {
+        let count = count.min(self.limits.transactions_per_second.get() as usize);
+        self.admit_transactions(client, count).map(|()| count)
+    }
+
     pub(super) async fn remove_idle_clients(&self) -> Infallible {
         loop {
             sleep(CLEANUP_INTERVAL).await;

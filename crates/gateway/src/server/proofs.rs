@@ -15,14 +15,17 @@ use crate::{BlockCommitment, TransactionProof, index::IndexError, messages::Erro
 
 /// A request hashes a whole block, which costs about as much as this many submitted transactions.
 const TREE_COST: usize = 1000;
+/// The memory of a tree for each transaction, while it is built.
+const LEAF_BYTES: usize = 192;
 
-/// Builds the tree of the indexed block of `height` from the block file.
-async fn build_tree(
+/// Builds the tree of the indexed block of `height` from the block file, and passes it to `read`.
+async fn read_tree<T: Send + 'static>(
     gateway: &Arc<Gateway>,
     peer: SocketAddr,
     height: u64,
-) -> Result<ReceiptTree, HttpError> {
-    gateway.limiter.admit_transactions(peer.ip(), TREE_COST)?;
+    read: impl FnOnce(&ReceiptTree) -> Result<T, HttpError> + Send + 'static,
+) -> Result<Json<T>, HttpError> {
+    gateway.limiter.admit_read(peer.ip(), TREE_COST)?;
     // The header hash covers the schedule, which the gateway's own cluster.toml may lack.
     let runtime = gateway.client.get_runtime().await;
     let runtime = runtime.map_err(|cause| {
@@ -33,17 +36,21 @@ async fn build_tree(
         )
     })?;
     let rules = runtime.rules.compute_digest(&runtime.name, height);
-    let read_tree = move |gateway: &Gateway| {
+    let estimate_bytes = move |gateway: &Gateway| {
+        let result = gateway.index.read_result(height)?;
+        Ok(result.byte_count as usize + result.statuses.len() * LEAF_BYTES)
+    };
+    let byte_count = gateway.run_blocking(estimate_bytes).await?;
+    let permit = gateway.budgets.reads.reserve(byte_count).await?;
+    let build_tree = move |gateway: &Gateway| {
+        let _permit = permit;
         let result = gateway.index.read_result(height)?;
         let block = File::open(&gateway.block_path).and_then(|file| result.read_block(&file));
         let block = block.map_err(|cause| gateway.report_block_file(cause))?;
-        Ok(ReceiptTree::new(
-            &block,
-            &result.statuses,
-            result.header.compute_hash(&rules),
-        ))
+        let header_hash = result.header.compute_hash(&rules);
+        read(&ReceiptTree::new(&block, &result.statuses, header_hash)).map(Json)
     };
-    gateway.run_blocking(read_tree).await
+    gateway.run_blocking(build_tree).await
 }
 
 fn describe_tree(tree: &ReceiptTree) -> BlockCommitment {
@@ -76,9 +83,7 @@ pub(super) async fn get_block(
             message,
         ));
     }
-    Ok(Json(describe_tree(
-        &build_tree(&gateway, peer, height).await?,
-    )))
+    read_tree(&gateway, peer, height, |tree| Ok(describe_tree(tree))).await
 }
 
 /// Get the proof of a committed transaction.
@@ -100,12 +105,12 @@ pub(super) async fn get_proof(
             message,
         ));
     };
-    let tree = build_tree(&gateway, peer, receipt.position.height).await?;
-    let proof = tree
-        .create_proof(receipt.position.index)
-        .ok_or(IndexError::InvalidValue)?;
-    Ok(Json(TransactionProof {
-        proof: hex::encode(proof.encode()),
-        block: describe_tree(&tree),
-    }))
+    let create_proof = move |tree: &ReceiptTree| {
+        let proof = tree.create_proof(receipt.position.index);
+        Ok(TransactionProof {
+            proof: hex::encode(proof.ok_or(IndexError::InvalidValue)?.encode()),
+            block: describe_tree(tree),
+        })
+    };
+    read_tree(&gateway, peer, receipt.position.height, create_proof).await
 }

@@ -1,19 +1,21 @@
 //! The routes. The documentation of each handler is part of the OpenAPI description.
 
-use std::{fs::File, io, net::SocketAddr, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
+    body::HttpBody,
     extract::{
-        ConnectInfo, DefaultBodyLimit, Path, Query, RawQuery, State,
-        rejection::{BytesRejection, PathRejection, QueryRejection},
+        ConnectInfo, DefaultBodyLimit, FromRequest, Path, Query, RawQuery, Request, State,
+        rejection::{PathRejection, QueryRejection},
     },
     http::{Method, StatusCode, Uri},
     middleware,
+    response::Response,
     routing::get,
 };
 use bytes::Bytes;
-use kiroa_ledger::{AssetRecord, ChainConfig, Envelope, Ledger, RecordId, resolve_authority};
+use kiroa_ledger::{AssetRecord, ChainConfig, RecordId, resolve_authority};
 use kiroa_types::{Hash, Runtime};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
@@ -22,19 +24,21 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Gateway, HttpError,
+    budgets::encode_response,
     limits::{MAX_BODY_BYTES, MAX_WAIT, limit_request},
+    pages::read_page,
     proofs,
 };
 use crate::{
-    Account, Asset, Balance, ChainStatus, HistoryEntry, HistoryPage, PageQuery, TransactionReport,
-    index::{IndexError, ListKey, Position, Receipt},
-    messages::{ErrorBody, Submission, SubmissionResults, decode_hex, name_status},
+    Account, Asset, Balance, ChainStatus, HistoryPage, PageQuery, TransactionReport,
+    index::{IndexError, ListKey},
+    messages::{ErrorBody, Submission, SubmissionResults, decode_hex},
     parse_submission,
     states::read_config,
 };
 
-const DEFAULT_PAGE_LENGTH: usize = 100;
-const MAX_PAGE_LENGTH: usize = 1000;
+/// The memory for one submitted transaction besides its bytes: its report, also encoded.
+const REPORT_BYTES: usize = 768;
 
 type Answer<T> = Result<Json<T>, HttpError>;
 type HashPath = Result<Path<Hash>, PathRejection>;
@@ -84,7 +88,7 @@ struct MemoQuery {
     memo: Option<String>,
     /// The whole memo, in hex.
     memo_hex: Option<String>,
-    /// The number of transactions, from 1 to 1,000; by default 100.
+    /// The maximum number of transactions, from 1 to 1,000; by default 100.
     limit: Option<usize>,
     /// The `next_cursor` of the previous page.
     cursor: Option<String>,
@@ -141,14 +145,21 @@ async fn submit_transactions(
     State(gateway): State<Arc<Gateway>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     query: Result<Query<WaitQuery>, QueryRejection>,
-    body: Result<Bytes, BytesRejection>,
-) -> Answer<SubmissionResults> {
-    let wait = query?.parse_duration()?;
-    let transactions = parse_submission(&body?).map_err(HttpError::invalid_request)?;
+    request: Request,
+) -> Result<Response, HttpError> {
+    let (wait, budgets) = (query?.parse_duration()?, &gateway.budgets);
+    let declared_length = request.body().size_hint().upper().unwrap_or(u64::MAX);
+    let body_length = declared_length.min(MAX_BODY_BYTES as u64) as usize;
+    let body_permit = budgets.bodies.reserve(body_length).await?;
+    let transactions = parse_submission(&Bytes::from_request(request, &()).await?);
+    let transactions = transactions.map_err(HttpError::invalid_request)?;
     let limiter = &gateway.limiter;
     limiter.admit_transactions(peer.ip(), transactions.len())?;
+    let byte_counts = transactions.iter().map(|it| REPORT_BYTES + 2 * it.len());
+    let permit = budgets.submissions.reserve(byte_counts.sum()).await?;
+    drop(body_permit);
     let results = gateway.submit_transactions(transactions, wait).await?;
-    Ok(Json(SubmissionResults { results }))
+    Ok(encode_response(SubmissionResults { results }, permit))
 }
 
 /// Get the state of a transaction.
@@ -226,7 +237,7 @@ async fn list_history(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     address: HashPath,
     query: Result<Query<PageQuery>, QueryRejection>,
-) -> Answer<HistoryPage> {
+) -> Result<Response, HttpError> {
     let Path(Hash(address)) = address?;
     read_page(gateway, peer, ListKey::Party(address), query?.0).await
 }
@@ -239,7 +250,7 @@ async fn search_memo(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     RawQuery(raw_query): RawQuery,
     query: Result<Query<MemoQuery>, QueryRejection>,
-) -> Answer<HistoryPage> {
+) -> Result<Response, HttpError> {
     // `Query` replaces invalid UTF-8, which would select another memo.
     if percent_decode_str(&raw_query.unwrap_or_default())
         .decode_utf8()
@@ -268,92 +279,6 @@ async fn search_memo(
     .await
 }
 
-fn parse_cursor(text: &str) -> Option<Position> {
-    let (height, index) = text.split_once('-')?;
-    Some(Position {
-        height: height.parse().ok()?,
-        index: index.parse().ok()?,
-    })
-}
-
-/// Reads the transactions of `receipts`, which are indexed up to `height`, from the block file.
-fn read_history(
-    gateway: &Gateway,
-    receipts: &[Receipt],
-    height: u64,
-) -> Result<Vec<HistoryEntry>, HttpError> {
-    let report_cause = |cause| gateway.report_block_file(cause);
-    let report_damage = || report_cause(io::Error::other("the block file is damaged"));
-    let block_file = File::open(&gateway.block_path).map_err(report_cause)?;
-    let (mut entries, mut transactions) = (Vec::new(), Vec::new());
-    for receipt in receipts {
-        let mut bytes = vec![0; receipt.byte_count as usize];
-        block_file
-            .read_exact_at(&mut bytes, receipt.file_offset)
-            .map_err(report_cause)?;
-        // The block file has no checksums, but only the right body has an id with this receipt.
-        let id = Envelope::parse(&bytes)
-            .ok_or_else(report_damage)?
-            .compute_id();
-        if gateway.index.find_receipt(&id, height)? != Some(*receipt) {
-            return Err(report_damage());
-        }
-        entries.push(HistoryEntry {
-            id,
-            height: receipt.position.height,
-            index: receipt.position.index,
-            status: receipt.status,
-            status_name: name_status(receipt.status),
-            transaction: hex::encode(&bytes),
-        });
-        transactions.push(bytes);
-    }
-    // An id excludes the signatures, which were valid because the transaction used its nonce.
-    let transactions = Vec::from_iter(transactions.iter().map(Vec::as_slice));
-    match Ledger::VERSION_2
-        .verify_transactions(&transactions)
-        .contains(&false)
-    {
-        true => Err(report_damage()),
-        false => Ok(entries),
-    }
-}
-
-async fn read_page(
-    gateway: Arc<Gateway>,
-    peer: SocketAddr,
-    list: ListKey,
-    query: PageQuery,
-) -> Answer<HistoryPage> {
-    let limit = query.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
-    if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
-        let message = format!("limit is {limit}, expected 1 to {MAX_PAGE_LENGTH}");
-        return Err(HttpError::invalid_request(message));
-    }
-    let report_cursor = || HttpError::invalid_request("cursor is not the next_cursor of a page");
-    let cursor = query
-        .cursor
-        .map(|text| parse_cursor(&text).ok_or_else(report_cursor));
-    let cursor = cursor.transpose()?;
-    // The cursor may come from a gateway that is ahead of this one.
-    let min_height = cursor.map_or(0, |it| it.height);
-    let height = gateway.wait_for_chain(min_height).await?.version.height;
-    let newest = cursor.unwrap_or(Position {
-        height,
-        index: u32::MAX,
-    });
-    gateway.limiter.admit_transactions(peer.ip(), limit)?;
-    let read_entries = move |gateway: &Gateway| {
-        let receipts = gateway.index.list_receipts(&list, newest, limit + 1)?;
-        let next = receipts.get(limit).map(|receipt| receipt.position);
-        Ok(Json(HistoryPage {
-            transactions: read_history(gateway, &receipts[..receipts.len().min(limit)], height)?,
-            next_cursor: next.map(|it| format!("{}-{}", it.height, it.index)),
-        }))
-    };
-    gateway.run_blocking(read_entries).await
-}
-
 fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
     OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_status))
@@ -367,7 +292,10 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
 
 /// Returns the OpenAPI description, which a gateway serves as `/v1/openapi.json`.
 pub fn describe_api() -> serde_json::Value {
-    serde_json::to_value(list_routes().into_openapi()).expect("the description is valid JSON")
+    let text = list_routes().into_openapi().to_json();
+    // `utoipa` writes `u-int64` for the format that the OpenAPI registry calls `uint64`.
+    let description = text.and_then(|it| serde_json::from_str(&it.replace("\"u-int", "\"uint")));
+    description.expect("the description is valid JSON")
 }
 
 async fn refuse_path(uri: Uri) -> HttpError {

@@ -40,8 +40,10 @@ impl Gateway {
         inquiries: Vec<&mut Inquiry>,
         height: u64,
     ) -> Result<(), HttpError> {
+        let permit = self.budgets.lookups.reserve(inquiries.len()).await?;
         let subjects = Vec::from_iter(inquiries.iter().map(|it| it.subject));
         let reports = self.run_blocking(move |gateway| {
+            let _permit = permit;
             let reports = gateway.resolver.find_final_states(&subjects, height);
             reports.map_err(|cause| gateway.report_index_error(cause))
         });
@@ -109,18 +111,20 @@ impl Gateway {
         transactions: Vec<Bytes>,
         wait: Duration,
     ) -> Result<Vec<TransactionReport>, HttpError> {
-        let deadline = Instant::now() + wait;
         self.get_chain()?;
+        let permit = self.budgets.admissions.reserve(transactions.len()).await?;
+        let deadline = Instant::now() + wait;
         // The sender may have seen any block that this gateway has, and the mempool may lack it.
         let min_height = *self.heights.received.borrow();
         let subjects = Vec::from_iter(transactions.iter().map(|it| Subject::from_transaction(it)));
         self.resolver.record_submissions(&subjects);
         let mut inquiries = Vec::from_iter(subjects.into_iter().map(Inquiry::new));
-        let answer = match self
+        let answer = self
             .mempool
             .admit_transactions(transactions, min_height)
-            .await
-        {
+            .await;
+        drop(permit);
+        let answer = match answer {
             Ok(answer) => answer,
             Err(error) => {
                 self.update_from(inquiries.iter_mut().collect(), 0).await?;

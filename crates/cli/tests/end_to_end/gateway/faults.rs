@@ -3,23 +3,29 @@
 use std::{
     collections::HashMap,
     fs,
+    net::SocketAddr,
     os::unix::fs::FileExt,
     process::{Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use kiroa_config::PortReservation;
 use kiroa_gateway::{GatewayClient, PageQuery, TransactionReport, TransactionState::Committed};
 use kiroa_ledger::{Genesis, Ledger};
 use kiroa_reference::Reference;
+use kiroa_types::{Block, BlockContext};
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
 
-use super::network::{BALANCE, Devnet, Wallets, compute_id, send_signal};
-use crate::fixture::{PROGRAM, Process, TIMEOUT, assert_refused, wait_until};
+use super::network::{BALANCE, Devnet, Wallets, compute_id, create_genesis, send_signal};
+use crate::fixture::{
+    PROGRAM, Process, THREAD_FLAGS, TIMEOUT, assert_refused, encode_block_file, run_successfully,
+    wait_until,
+};
 
 const SENDER_COUNT: usize = 8;
 const REQUEST_SIZE: u64 = 10;
@@ -261,9 +267,7 @@ async fn gateway_exits_after_a_failed_write_of_rejections() {
     };
     prlimit(Some(Pid::from_child(&gateway.0)), Resource::Fsize, limit).unwrap();
     let malformed = Vec::from_iter((0..4096u32).map(u32::to_le_bytes));
-    let result = client
-        .submit_transactions(&malformed, std::time::Duration::ZERO)
-        .await;
+    let result = client.submit_transactions(&malformed, Duration::ZERO).await;
     let error = result.unwrap_err();
     assert!(error.is_retryable(), "{error}");
     wait_until("the gateway exits", || {
@@ -271,4 +275,68 @@ async fn gateway_exits_after_a_failed_write_of_rejections() {
     });
     let log = std::io::read_to_string(gateway.0.stderr.take().unwrap()).unwrap();
     assert!(log.contains("cannot write index/rejections"), "{log}");
+}
+
+/// Without the feed, the gateway executes every block. A paused replica never refuses one.
+#[tokio::test]
+async fn gateway_follows_the_chain_and_builds_an_index_without_one_of_three_replicas() {
+    let (mut devnet, wallets) = (Devnet::create(&create_genesis(), ""), Wallets::new(2));
+    let base_port = devnet.address.parse::<SocketAddr>().unwrap().port() + 1;
+    run_successfully(&mut devnet.create_tool(&format!(
+        "init --dir network --genesis genesis.json --shards 1 --partitions 1 --replicas 3 --base-port {base_port} {THREAD_FLAGS}"
+    )));
+    // A wait for the feed at each of these blocks would exceed the timeout of a payment.
+    let create_block = |height| {
+        let fee_recipient = [0; 32];
+        Block::from_batches(
+            BlockContext {
+                height,
+                fee_recipient,
+            },
+            &[] as &[Vec<u8>],
+        )
+        .unwrap()
+    };
+    let blocks = Vec::from_iter((1..=200).map(create_block));
+    fs::write(devnet.get_path("blocks.bin"), encode_block_file(&blocks)).unwrap();
+    devnet.restart();
+    let replica = devnet.find_process("state-0-2");
+    send_signal(&replica, Signal::STOP);
+    let first = devnet.commit_one(&wallets.sign_payment(0, 1, 0, 5)).await;
+    let ports = PortReservation::new(1).unwrap();
+    let address = format!("127.0.0.1:{}", ports.base_port);
+    let arguments = format!("gateway --dir network --index-dir index --listen {address}");
+    let _gateway = Process(devnet.create_tool(&arguments).spawn().unwrap());
+    let client = GatewayClient::new(&format!("http://{address}")).unwrap();
+    let payments = [0, 1].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    let reports = client.commit_transactions(&payments, TIMEOUT).await;
+    send_signal(&replica, Signal::KILL);
+    let reports = reports.unwrap();
+    assert_eq!((&reports[0], reports[1].status), (&first, Some(0)));
+}
+
+#[tokio::test]
+async fn submissions_without_a_quorum_name_the_cluster_and_only_large_ones_queue() {
+    let devnet = Devnet::start("");
+    let replicas = ["state-0-0", "state-1-0"].map(|it| devnet.find_process(it));
+    replicas.iter().for_each(|it| send_signal(it, Signal::STOP));
+    let payments = [Wallets::new(2).sign_payment(0, 1, 0, 5)];
+    // An overloaded machine can delay the mempool's answer beyond the gateway's timeout.
+    let deadline = Instant::now() + TIMEOUT;
+    // Four of these batches are at the mempool at a time. A single payment does not wait for them.
+    let batch = vec![&payments[0]; 4096];
+    let requests = [[&batch[..]; 12].as_slice(), &[&batch[..1]]].concat();
+    let (mut is_batch_queued, mut is_cluster_named) = (false, false);
+    while !(is_batch_queued && is_cluster_named) && Instant::now() < deadline {
+        let calls =
+            (requests.iter()).map(|it| devnet.client.submit_transactions(it, Duration::ZERO));
+        let results = futures::future::join_all(calls).await;
+        let has_text = |index: usize, text| format!("{:?}", results[index]).contains(text);
+        is_batch_queued |= (0..12).any(|it| has_text(it, "behind other calls to the mempool"));
+        is_cluster_named |= has_text(12, "cluster_unavailable");
+        assert!(!has_text(12, "behind other"), "{:?}", results[12]);
+    }
+    replicas.iter().for_each(|it| send_signal(it, Signal::CONT));
+    assert_eq!((is_batch_queued, is_cluster_named), (true, true));
+    assert_eq!(devnet.commit_one(&payments[0]).await.status, Some(0));
 }

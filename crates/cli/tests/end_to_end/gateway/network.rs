@@ -118,22 +118,27 @@ impl Devnet {
     }
 
     pub(super) fn start_with_genesis(genesis: &serde_json::Value, flags: &str) -> Self {
+        let mut devnet = Self::create(genesis, flags);
+        devnet.restart();
+        devnet
+    }
+
+    /// Writes the genesis and reserves the ports. The cluster's begin after that of `address`.
+    pub(super) fn create(genesis: &serde_json::Value, flags: &str) -> Self {
         let (directory, ports) = (TempDir::new().unwrap(), PortReservation::new(8).unwrap());
         fs::write(directory.path().join("genesis.json"), genesis.to_string()).unwrap();
         let (address, base_port) = (
             format!("127.0.0.1:{}", ports.base_port),
             ports.base_port + 1,
         );
-        let mut devnet = Self {
+        Self {
             process: None,
             client: GatewayClient::new(&format!("http://{address}")).unwrap(),
             flags: format!("--listen {address} --base-port {base_port} {THREAD_FLAGS} {flags}"),
             address,
             directory,
             _ports: ports,
-        };
-        devnet.restart();
-        devnet
+        }
     }
 
     pub(super) fn create_command(&self) -> Command {

@@ -100,6 +100,13 @@ async fn bad_requests_get_errors_that_name_the_cause() {
         assert!(message.contains(cause), "{request}: {message}");
     }
     let (_, description) = send_request(&devnet, "GET /v1/openapi.json", "").await;
+    for format in ["\"int32\"", "\"int64\""] {
+        assert!(!description.to_string().contains(format), "{description}");
+    }
+    let asset = &description["components"]["schemas"]["Asset"]["properties"];
+    assert_eq!(asset["supply"]["format"], "uint64");
+    let marked_body = format!("\u{feff}{}", format_submission(0));
+    assert_eq!(send_request(&devnet, post, &marked_body).await.0, 200);
     let page = include_str!("../../../../../docs/gateway.md");
     let paths = description["paths"].as_object().unwrap();
     assert_eq!(paths.len(), 7);
