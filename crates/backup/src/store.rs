@@ -157,6 +157,10 @@ impl Store {
         location: Location,
         protocol_version: u16,
     ) -> Result<Self> {
+        if let Location::Directory(path) = &location {
+            // The error of `object_store` omits the cause.
+            std::fs::metadata(path).map_err(wrap_cause("open", &location))?;
+        }
         let objects = connect_store(&runtime, &location, protocol_version);
         Ok(Self {
             objects: objects.map_err(wrap_cause("open", &location))?,

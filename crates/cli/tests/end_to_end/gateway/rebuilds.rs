@@ -250,3 +250,10 @@ async fn gateway_starts_on_a_halted_cluster_whose_next_block_is_logged() {
     };
     assert_eq!((report.height, report.status), (Some(height), Some(0)));
 }
+
+#[test]
+fn restore_from_a_missing_directory_names_the_cause() {
+    let devnet = Devnet::create(&create_genesis(), "");
+    let mut command = devnet.create_tool("restore --from missing --dir network");
+    assert_refused(&mut command, "missing: No such file or directory");
+}
