@@ -30,8 +30,7 @@ are not a valid body are rejected now. For the same reason, `fee_unpaid` and `in
   pool keeps the nonces and debits of 16 blocks, and corrects older evidence with them. Checks name the pool's own version,
   so evidence is never newer than the pool.
 - Marking proposed transactions would need a call for each lost proposal. The builder takes the ancestors instead.
-- Reservations are by balance, but only a sender's own debits count. A sponsored sweep, a freeze or another validator's block can
-  still make a stored transaction fail without a fee. It is then dropped, after one inclusion.
+- Reservations at first counted only a sender's own debits, which [gave away block space](f147-unpaid-transactions-in-blocks.md).
 
 ## Index
 

@@ -22,7 +22,6 @@ SLOW_TIMEOUT_SECONDS = 1100
 
 # No race decides their result. When a fix makes one pass, CI fails until its entry is deleted.
 DETERMINISTIC_SCRIPTS = [
-    "gateway/stuck_sweep_blocks_every_lane",
     "history/child_refuses_root_without_error_kind",
 ]
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
@@ -35,12 +34,7 @@ SLOW_SCRIPTS = [
 FIXED_SLOW_SCRIPTS = ["gateway/concurrent_batches_never_commit"]
 OTHER_SCRIPTS = [
     "gateway/damaged_length_without_checksums_stops_sequencer",
-    "gateway/fees_of_different_assets_are_compared",
-    "gateway/refused_submissions_stop_blocks",
-    "gateway/request_of_exchanges_always_gets_503",
     "gateway/restored_devnet_stores_unchecked_genesis",
-    "gateway/sponsored_sweep_gives_free_block_space",
-    "gateway/unpaid_transactions_fill_blocks_repeatedly",
     "history/crash_loop_restarts_wait_for_silent_shard",
     "history/disk_that_hangs_during_replay_keeps_its_vote",
     "history/emptied_voter_stops_commits_for_its_whole_copy",

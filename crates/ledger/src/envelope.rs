@@ -1,8 +1,13 @@
 //! What a mempool and an index know of a transaction: its id, nonce, fee and parties.
 
-use kiroa_types::{Hash, Key};
+use std::collections::BTreeMap;
 
-use crate::{Address, Leg, Operation, Output, RecordId, Transaction, TransactionBody};
+use kiroa_types::{Hash, Key, Value};
+
+use crate::{
+    Address, AssetRecord, Leg, Operation, Output, RecordId, Transaction, TransactionBody,
+    resolve_authority,
+};
 
 /// The fields that decide whether an id can still execute. They all follow from the body, so they
 /// hold for every copy of the id, whatever its signatures.
@@ -18,22 +23,50 @@ pub struct Validity {
     pub expiry_height: u64,
 }
 
-/// What a transaction takes from the balance that pays its fee.
+/// Names the balance and the frozen flag of one address in one asset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId {
+    /// The asset.
+    pub asset: u32,
+    /// The address.
+    pub address: Address,
+}
+
+/// What a transaction pays if it uses its nonce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Charge {
-    /// The key of the payer's balance.
-    pub balance_key: Key,
+    /// The account that pays the fee.
+    pub payer: AccountId,
     /// The fee.
     pub fee: u64,
-    /// The multiple of the chain's minimum fee that the transaction must pay; at least 1.
+    /// The multiple of the asset's minimum fee that the transaction must pay; at least 1.
     pub fee_units: u64,
-    /// What a successful operation debits from the same balance; `u64::MAX` for all of it.
-    pub debit: u64,
+}
+
+/// An administrative change that can keep other transactions from using their nonces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Restriction {
+    /// The account is frozen, and may have lost any part of its balance.
+    Freeze(AccountId),
+    /// The config of the asset has changed.
+    MinFee(u32),
+    /// The issuer of the asset has changed. For asset 0, the authority may have changed instead.
+    Permission(u32),
 }
 
 /// A well-formed transaction, whose signatures are not verified.
 #[derive(Clone, Copy, Debug)]
 pub struct Envelope<'a>(Transaction<'a>);
+
+fn sum_legs(legs: &[Leg]) -> Vec<(AccountId, u64)> {
+    let mut sums = BTreeMap::<_, u64>::new();
+    for leg in legs {
+        let (asset, address) = (leg.asset(), leg.payer);
+        let sum = sums.entry(AccountId { asset, address }).or_default();
+        *sum = sum.saturating_add(leg.amount());
+    }
+    Vec::from_iter(sums)
+}
 
 impl<'a> Envelope<'a> {
     /// Returns `None` if `bytes` are malformed.
@@ -63,22 +96,29 @@ impl<'a> Envelope<'a> {
         }
     }
 
-    fn get_payer(&self) -> &'a Address {
-        self.0.body.fee_payer.unwrap_or(self.0.body.sender)
+    fn get_account(&self, address: &Address) -> AccountId {
+        AccountId {
+            asset: self.0.body.asset,
+            address: *address,
+        }
     }
 
     /// Derives what the payer needs.
     pub fn derive_charge(&self) -> Charge {
         let body = &self.0.body;
-        let payer = self.get_payer();
-        let debit = match body.operation {
-            Operation::Exchange(legs) => {
-                let own_legs = legs
-                    .iter()
-                    .filter(|leg| leg.payer == *payer && leg.asset() == body.asset);
-                own_legs.map(Leg::amount).fold(0, u64::saturating_add)
-            }
-            _ if payer != body.sender => 0,
+        Charge {
+            payer: self.get_account(body.fee_payer.unwrap_or(body.sender)),
+            fee: body.fee,
+            fee_units: body.operation.count_fee_units(),
+        }
+    }
+
+    /// Lists what a successful operation takes from its signers, with each account once. `u64::MAX`
+    /// is the whole balance.
+    pub fn list_debits(&self) -> Vec<(AccountId, u64)> {
+        let body = &self.0.body;
+        let amount = match body.operation {
+            Operation::Exchange(legs) => return sum_legs(legs),
             Operation::Transfer(outputs) => outputs
                 .iter()
                 .map(Output::amount)
@@ -86,27 +126,99 @@ impl<'a> Envelope<'a> {
             Operation::Sweep(_) => u64::MAX,
             Operation::Burn(amount) => amount,
             Operation::Hold(output, _) => output.amount(),
-            _ => 0,
+            _ => return Vec::new(),
         };
-        Charge {
-            balance_key: RecordId::Balance(body.asset, payer).derive_key(),
-            fee: body.fee,
-            fee_units: body.operation.count_fee_units(),
-            debit,
+        vec![(self.get_account(body.sender), amount)]
+    }
+
+    /// Calls `visit` with an upper bound of each credit of a successful operation.
+    pub fn visit_credits(&self, mut visit: impl FnMut(AccountId, u64)) {
+        let mut visit_address = |address, amount| visit(self.get_account(address), amount);
+        match self.0.body.operation {
+            Operation::Transfer(outputs) => outputs
+                .iter()
+                .for_each(|it| visit_address(&it.recipient, it.amount())),
+            Operation::Mint(output) => visit_address(&output.recipient, output.amount()),
+            Operation::Sweep(recipient) => visit_address(recipient, u64::MAX),
+            Operation::Void(id) => visit_address(&id.payer, u64::MAX),
+            Operation::Capture(id, amount) => {
+                visit_address(self.0.body.sender, amount);
+                visit_address(&id.payer, u64::MAX);
+            }
+            Operation::Exchange(legs) => {
+                for leg in legs {
+                    let (asset, address) = (leg.asset(), leg.recipient);
+                    visit(AccountId { asset, address }, leg.amount());
+                }
+            }
+            _ => {}
         }
     }
 
-    /// Derives the keys of the records whose presence gives the status `frozen`.
-    pub fn derive_frozen_keys(&self) -> Vec<Key> {
+    /// Returns the restriction that a successful operation imposes.
+    pub fn derive_restriction(&self) -> Option<Restriction> {
+        let asset = self.0.body.asset;
+        Some(match self.0.body.operation {
+            Operation::SetFrozen(address, true) | Operation::BurnFrozen(address, _) => {
+                Restriction::Freeze(self.get_account(address))
+            }
+            Operation::CreateAsset(..) | Operation::SetMinFee(_) => Restriction::MinFee(asset),
+            Operation::SetIssuer(_) => Restriction::Permission(asset),
+            Operation::SetAuthority(_) => Restriction::Permission(0),
+            _ => return None,
+        })
+    }
+
+    /// Returns whether `is_imposed` holds for a restriction that can change whether the transaction
+    /// uses its nonce. `is_exempt` says that it has no fee and a permitted sender.
+    pub fn is_restricted(&self, is_exempt: bool, is_imposed: impl Fn(Restriction) -> bool) -> bool {
         let body = &self.0.body;
-        // An issuer or the authority may act without a fee even while it is frozen.
-        let may_be_exempt = body.fee == 0 && body.operation.may_be_exempt();
-        [body.sender]
-            .into_iter()
-            .chain(body.fee_payer)
-            .filter(|_| !may_be_exempt)
-            .map(|address| RecordId::Frozen(body.asset, address).derive_key())
-            .collect()
+        // The issuer and the config of asset 0 are defaults for the authority and the other assets.
+        let assets = [body.asset, 0];
+        let legs = match body.operation {
+            Operation::Exchange(legs) => legs,
+            _ => &[],
+        };
+        let permissions = assets.into_iter().filter(|_| self.may_be_exempt());
+        let min_fees = assets.into_iter().chain(legs.iter().map(Leg::asset));
+        let mut waived = (min_fees.map(Restriction::MinFee))
+            .chain(self.iter_freezable().map(Restriction::Freeze));
+        permissions.map(Restriction::Permission).any(&is_imposed)
+            || (!is_exempt && waived.any(&is_imposed))
+    }
+
+    /// Returns the accounts whose flags give the status `frozen`, unless the transaction is exempt.
+    pub fn iter_freezable(&self) -> impl Iterator<Item = AccountId> {
+        let body = &self.0.body;
+        let addresses = [body.sender].into_iter().chain(body.fee_payer);
+        addresses.map(|address| self.get_account(address))
+    }
+
+    /// See [`Operation::may_be_exempt`].
+    pub fn may_be_exempt(&self) -> bool {
+        self.0.body.operation.may_be_exempt()
+    }
+
+    /// Returns whether the sender is the issuer or the authority to which the operation is open. The
+    /// keys that it passes to `read_value` do not depend on the values.
+    pub fn is_permitted(&self, mut read_value: impl FnMut(Key) -> Value) -> bool {
+        let body = &self.0.body;
+        if !self.may_be_exempt() {
+            return false;
+        }
+        let [asset, authority, first_asset] = [
+            RecordId::Asset(body.asset),
+            RecordId::Authority,
+            RecordId::Asset(0),
+        ]
+        .map(|record| read_value(record.derive_key()));
+        let issuer = AssetRecord::decode(asset.as_bytes()).map(|it| it.issuer);
+        let authority = resolve_authority(authority.as_bytes(), first_asset.as_bytes());
+        let operation = &body.operation;
+        let is_open_to_issuer =
+            operation.is_open_to_issuer() || matches!(operation, Operation::Void(_));
+        (is_open_to_issuer && issuer == Some(*body.sender))
+            || (operation.is_open_to_authority() && authority == Some(*body.sender))
     }
 
     /// Returns the asset that exists from this transaction on, if it ends with `status`.

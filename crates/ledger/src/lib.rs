@@ -19,7 +19,7 @@ mod status;
 mod synthetic;
 mod transaction;
 
-pub use envelope::{Charge, Envelope, Validity};
+pub use envelope::{AccountId, Charge, Envelope, Restriction, Validity};
 pub use genesis::{
     Genesis, GenesisAsset, GenesisBalance, GenesisError, GenesisFile, GenesisRecords,
 };

@@ -2,16 +2,16 @@
 
 use std::collections::BinaryHeap;
 
-use foldhash::HashMap;
-use kiroa_ledger::{Envelope, encode_timestamp};
+use kiroa_ledger::encode_timestamp;
 use kiroa_types::{
-    Block, BlockContext, Key, encode_batch,
+    Block, BlockContext, encode_batch,
     limits::{MAX_BLOCK_BYTES, MAX_BLOCK_TRANSACTIONS, MAX_SLICES},
 };
 
 use crate::{
     Mempool,
     pool::{Entry, Queue},
+    projection::Projection,
 };
 
 /// Leaves room for the timestamp, and for the fields of the block and of its batches.
@@ -40,35 +40,14 @@ impl Default for BlockLimits {
 }
 
 impl Mempool {
-    /// Returns the nonce after `ancestors`, for each stored counter that they use.
-    fn predict_nonces<'a>(
-        &self,
-        ancestors: impl IntoIterator<Item = &'a Block>,
-    ) -> HashMap<Key, u64> {
-        let mut nonces = HashMap::default();
-        let blocks = ancestors
-            .into_iter()
-            .filter(|block| block.context().height > self.version.height);
-        let transactions = blocks.flat_map(Block::iter_transactions);
-        for envelope in transactions.filter_map(Envelope::parse) {
-            let validity = envelope.derive_validity();
-            if let Some(queue) = self.queues.get(&validity.nonce_key) {
-                let nonce = nonces
-                    .entry(validity.nonce_key)
-                    .or_insert(queue.committed_nonce);
-                *nonce += u64::from(*nonce == validity.nonce);
-            }
-        }
-        nonces
-    }
-
     fn find_includable(&self, queue: &Queue, nonce: u64, height: u64) -> Option<&Entry> {
         let entry = &self.entries[queue.ids.get(&nonce)?];
         (height <= entry.candidate.validity.expiry_height).then_some(entry)
     }
 
     /// Builds the block of `context`: each sender's transactions in nonce order without a gap, and
-    /// among senders the highest fee for each output first, then the earliest arrival.
+    /// among senders the highest fee for each output first, then the earliest arrival. It omits a
+    /// transaction that the earlier ones, or `ancestors`, could leave unable to pay.
     ///
     /// `ancestors` are the blocks between [`Self::version`] and this one, oldest first; committed
     /// ones are ignored. The pool does not change, so a proposal that loses needs no call.
@@ -89,10 +68,14 @@ impl Mempool {
         ancestors: impl IntoIterator<Item = &'a Block>,
         limits: BlockLimits,
     ) -> Block {
-        let nonces = self.predict_nonces(ancestors);
+        let mut projection = Projection::new(self);
+        let nonces = projection.apply_ancestors(ancestors);
         let heads = self.queues.iter().filter_map(|(key, queue)| {
-            let nonce = nonces.get(key).unwrap_or(&queue.committed_nonce);
-            self.find_includable(queue, *nonce, context.height)
+            let nonce = nonces
+                .get(key)
+                .copied()
+                .unwrap_or(Some(queue.committed_nonce))?;
+            self.find_includable(queue, nonce, context.height)
         });
         let rank_entry = |entry: &Entry| (entry.priority, entry.candidate.id);
         let mut heap = BinaryHeap::from_iter(heads.map(rank_entry));
@@ -103,10 +86,13 @@ impl Mempool {
         while transactions.len() < max_count
             && let Some((_, id)) = heap.pop()
         {
-            let candidate = &self.entries[&id].candidate;
-            let Some(remainder) = free_bytes.checked_sub(4 + candidate.bytes.len()) else {
+            let entry = &self.entries[&id];
+            let candidate = &entry.candidate;
+            let remainder = free_bytes.checked_sub(4 + candidate.bytes.len());
+            let Some(remainder) = remainder.filter(|_| projection.is_payable(entry)) else {
                 continue;
             };
+            projection.apply_transaction(candidate.get_envelope(), entry.is_permitted, &context);
             free_bytes = remainder;
             transactions.push(candidate.as_bytes());
             let queue = &self.queues[&candidate.validity.nonce_key];

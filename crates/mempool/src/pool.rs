@@ -1,4 +1,4 @@
-//! The stored transactions, and their removal.
+//! The stored transactions, and the sums of what they spend.
 
 use std::{
     cmp::Reverse,
@@ -6,14 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use foldhash::HashMap;
-use kiroa_ledger::{Envelope, Status};
-use kiroa_types::{Block, Hash, Key, StateVersion};
+use kiroa_ledger::AccountId;
+use kiroa_types::{Hash, Key, StateVersion};
 
-use crate::Candidate;
-
-/// Evidence is usable until this many further blocks have committed.
-pub(crate) const RECENT_BLOCK_COUNT: usize = 16;
+use crate::{
+    Candidate, HashMap,
+    accounts::{Accounts, BalanceBounds},
+    commits::BlockEffects,
+    sum_tree::SumTree,
+};
 
 /// The bounds of a [`Mempool`].
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +43,8 @@ impl Default for MempoolOptions {
 /// The greater one enters a block first and is evicted last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Priority {
-    pub(crate) fee_per_unit: u64,
+    /// The fee for each output, as a multiple of its asset's minimum with 64 fractional bits.
+    pub(crate) fee_multiple: u128,
     pub(crate) arrival_index: Reverse<u64>,
 }
 
@@ -50,9 +52,30 @@ pub(crate) struct Priority {
 pub(crate) struct Entry {
     pub(crate) candidate: Candidate,
     pub(crate) priority: Priority,
-    /// The part of the payer's balance that later admissions cannot count on.
-    pub(crate) reserved_amount: u128,
+    /// The parts of balances that later admissions cannot count on. The first is the payer's, and
+    /// includes the fee.
+    pub(crate) reservations: Vec<(AccountId, u128)>,
+    /// The minimum fee of its asset.
+    pub(crate) min_fee: u64,
+    /// See [`crate::Funds::is_permitted`].
+    pub(crate) is_permitted: bool,
+    /// The height from which its evidence no longer holds. It then reserves nothing, and enters no
+    /// block.
+    pub(crate) stale_height: Option<u64>,
     pub(crate) admitted_at: Instant,
+}
+
+impl Entry {
+    /// Earlier heights come first, so that no sender can delay the checks of another without end.
+    fn get_stale_rank(&self) -> Option<(u64, u64, Hash)> {
+        let Candidate { validity, id, .. } = self.candidate;
+        Some((self.stale_height?, validity.nonce, id))
+    }
+
+    fn get_expiry_rank(&self) -> Option<(u64, Hash)> {
+        let expiry_height = self.candidate.validity.expiry_height;
+        (expiry_height < u64::MAX).then_some((expiry_height, self.candidate.id))
+    }
 }
 
 /// The transactions that share one nonce counter.
@@ -60,27 +83,24 @@ pub(crate) struct Entry {
 pub(crate) struct Queue {
     /// The counter's value at the committed version.
     pub(crate) committed_nonce: u64,
+    /// The first nonce from `committed_nonce` on that is not stored. Only the entries below it are
+    /// *executable*, and reserve funds in `Mempool::accounts`.
+    pub(crate) pending_nonce: u64,
     /// By nonce; none is below `committed_nonce`.
     pub(crate) ids: BTreeMap<u64, Hash>,
+    /// The reservations of all entries that are not stale, by account and nonce.
+    reservations: SumTree<(AccountId, u64)>,
     /// The queue's member of `Mempool::eviction_order`.
     eviction_rank: Option<EvictionRank>,
 }
 
-/// Only a queue's last transaction is evicted, which leaves no gap. One behind a gap goes first,
-/// because it may never pay the fee that it offers.
+/// Only a queue's last transaction is evicted, which leaves no gap. One behind a gap, or a stale
+/// one, goes first, because it may never pay the fee that it offers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct EvictionRank {
-    is_executable: bool,
+    is_funded: bool,
     priority: Priority,
     id: Hash,
-}
-
-/// What one committed block changed, for evidence that precedes it.
-#[derive(Debug, Default)]
-pub(crate) struct BlockEffects {
-    pub(crate) nonces: HashMap<Key, u64>,
-    /// Upper bounds, by the key of the balance.
-    pub(crate) debits: HashMap<Key, u128>,
 }
 
 /// Signed transactions that wait for a block.
@@ -88,14 +108,18 @@ pub(crate) struct BlockEffects {
 pub struct Mempool {
     pub(crate) options: MempoolOptions,
     pub(crate) version: StateVersion,
+    /// None has reached its expiry height.
     pub(crate) entries: HashMap<Hash, Entry>,
     /// By the key of the nonce counter; none is empty.
     pub(crate) queues: HashMap<Key, Queue>,
-    /// The sum of `Entry::reserved_amount`, by the key of the balance; none is 0.
-    pub(crate) reserved_amounts: HashMap<Key, u128>,
+    pub(crate) accounts: Accounts,
+    /// The minimum fees at `version`, of assets that exist.
+    pub(crate) min_fees: HashMap<u32, u64>,
     /// Newest first; the first is that of `version`.
     pub(crate) recent_effects: VecDeque<BlockEffects>,
     pub(crate) arrival_count: u64,
+    pub(crate) expiry_order: BTreeSet<(u64, Hash)>,
+    stale_order: BTreeSet<(u64, u64, Hash)>,
     eviction_order: BTreeSet<EvictionRank>,
     byte_count: usize,
 }
@@ -108,9 +132,12 @@ impl Mempool {
             version,
             entries: HashMap::default(),
             queues: HashMap::default(),
-            reserved_amounts: HashMap::default(),
+            accounts: Accounts::default(),
+            min_fees: HashMap::default(),
             recent_effects: VecDeque::new(),
             arrival_count: 0,
+            expiry_order: BTreeSet::new(),
+            stale_order: BTreeSet::new(),
             eviction_order: BTreeSet::new(),
             byte_count: 0,
         }
@@ -128,16 +155,32 @@ impl Mempool {
 
     /// Returns whether a transaction with `id` is stored and has not reached its expiry height.
     pub fn contains(&self, id: &Hash) -> bool {
-        let entry = self.entries.get(id);
-        entry.is_some_and(|it| it.candidate.validity.expiry_height > self.version.height)
+        self.entries.contains_key(id)
     }
 
     /// Returns the lowest nonce of the counter `nonce_key` that is neither used nor stored, or
     /// `None` if no transaction of that counter is stored.
     pub fn find_pending_nonce(&self, nonce_key: &Key) -> Option<u64> {
-        let queue = self.queues.get(nonce_key)?;
-        (queue.committed_nonce..)
-            .find(|nonce| !queue.ids.get(nonce).is_some_and(|id| self.contains(id)))
+        Some(self.queues.get(nonce_key)?.pending_nonce)
+    }
+
+    /// Returns the stored transactions that may no longer be able to pay after a commit. Each enters
+    /// no block until [`Self::admit_transaction`] has kept or removed it, which this order suits.
+    pub fn iter_stale(&self) -> impl Iterator<Item = &Candidate> {
+        let ranks = self.stale_order.iter();
+        ranks.map(|(_, _, id)| &self.entries[id].candidate)
+    }
+
+    /// Returns what the payer of `candidate` may spend before it: in the lower nonces of its own
+    /// queue, and in the executable entries of the others.
+    pub(crate) fn sum_earlier_reservations(&self, candidate: &Candidate) -> u128 {
+        let (payer, validity) = (candidate.charge.payer, &candidate.validity);
+        let reserved_amount = self.accounts.get_reserved_amount(&payer);
+        let Some(queue) = self.queues.get(&validity.nonce_key) else {
+            return reserved_amount;
+        };
+        let sum_below = |nonce| queue.reservations.sum_below(&(payer, nonce));
+        reserved_amount + sum_below(validity.nonce) - sum_below(queue.pending_nonce)
     }
 
     /// Restores the invariants of the queue of `nonce_key` after a change.
@@ -152,35 +195,88 @@ impl Mempool {
             self.queues.remove(nonce_key);
             return;
         };
+        // Only a removal undoes this, so the steps are amortized over the admissions.
+        while let Some(id) = queue.ids.get(&queue.pending_nonce) {
+            self.accounts.reserve_funds(&self.entries[id]);
+            queue.pending_nonce += 1;
+        }
+        let entry = &self.entries[&id];
         let rank = EvictionRank {
-            is_executable: last_nonce - queue.committed_nonce < queue.ids.len() as u64,
-            priority: self.entries[&id].priority,
+            is_funded: last_nonce < queue.pending_nonce && entry.stale_height.is_none(),
+            priority: entry.priority,
             id,
         };
         queue.eviction_rank = Some(rank);
         self.eviction_order.insert(rank);
     }
 
-    /// Stores `entry`, whose nonce must be free, and evicts transactions until the bounds hold.
-    pub(crate) fn insert_entry(&mut self, entry: Entry, committed_nonce: u64) {
-        let Candidate {
-            id,
-            validity,
-            charge,
-            ..
-        } = entry.candidate;
-        let queue = self.queues.entry(validity.nonce_key).or_insert(Queue {
-            committed_nonce,
-            ids: BTreeMap::new(),
-            eviction_rank: None,
-        });
+    /// Adds `entry` to every index. Its queue must exist, and lack its nonce.
+    fn link_entry(&mut self, entry: Entry) {
+        let Candidate { id, validity, .. } = entry.candidate;
+        let queue = self.queues.get_mut(&validity.nonce_key);
+        let queue = queue.expect("an entry has a queue");
         let previous_id = queue.ids.insert(validity.nonce, id);
         assert_eq!(previous_id, None, "a nonce has one transaction");
-        if entry.reserved_amount > 0 {
-            *self.reserved_amounts.entry(charge.balance_key).or_default() += entry.reserved_amount;
+        self.accounts.add_references(&entry);
+        if entry.stale_height.is_none() {
+            for &(account, amount) in &entry.reservations {
+                queue.reservations.insert((account, validity.nonce), amount);
+            }
         }
+        if validity.nonce < queue.pending_nonce {
+            self.accounts.reserve_funds(&entry);
+        }
+        self.stale_order.extend(entry.get_stale_rank());
+        self.expiry_order.extend(entry.get_expiry_rank());
         self.byte_count += entry.candidate.bytes.len();
         self.entries.insert(id, entry);
+    }
+
+    /// Undoes [`Self::link_entry`]. The caller links a replacement, or moves the queue's nonces.
+    fn unlink_entry(&mut self, id: Hash) -> Entry {
+        let entry = self.entries.remove(&id).expect("a queued id has an entry");
+        let validity = entry.candidate.validity;
+        let queue = self.queues.get_mut(&validity.nonce_key);
+        let queue = queue.expect("an entry has a queue");
+        queue.ids.remove(&validity.nonce);
+        if validity.nonce < queue.pending_nonce {
+            self.accounts.release_funds(&entry);
+        }
+        match entry.get_stale_rank() {
+            Some(rank) => drop(self.stale_order.remove(&rank)),
+            None => (entry.reservations.iter())
+                .for_each(|&(account, _)| queue.reservations.remove(&(account, validity.nonce))),
+        }
+        if let Some(rank) = entry.get_expiry_rank() {
+            self.expiry_order.remove(&rank);
+        }
+        self.accounts.remove_references(&entry);
+        self.byte_count -= entry.candidate.bytes.len();
+        entry
+    }
+
+    /// Stores `entry` instead of any other with its nonce, and evicts transactions until the bounds
+    /// hold.
+    pub(crate) fn insert_entry(
+        &mut self,
+        entry: Entry,
+        committed_nonce: u64,
+        payer_bounds: BalanceBounds,
+    ) {
+        let (validity, payer) = (entry.candidate.validity, entry.candidate.charge.payer);
+        let queue = self.queues.entry(validity.nonce_key).or_insert(Queue {
+            committed_nonce,
+            pending_nonce: committed_nonce,
+            ids: BTreeMap::new(),
+            reservations: SumTree::default(),
+            eviction_rank: None,
+        });
+        if let Some(&replaced_id) = queue.ids.get(&validity.nonce) {
+            self.unlink_entry(replaced_id);
+        }
+        self.link_entry(entry);
+        self.accounts
+            .update_bounds(&payer, |it| it.intersect(payer_bounds));
         self.update_queue(&validity.nonce_key);
         while self.entries.len() > self.options.max_transaction_count
             || self.byte_count > self.options.max_bytes
@@ -190,91 +286,52 @@ impl Mempool {
         }
     }
 
+    /// Removes a transaction whose nonce stays unused, so that its successors are behind a gap.
     pub(crate) fn remove_entry(&mut self, id: Hash) {
-        let entry = self.entries.remove(&id).expect("a queued id has an entry");
-        let Candidate {
-            validity, charge, ..
-        } = entry.candidate;
-        self.byte_count -= entry.candidate.bytes.len();
-        if let Some(amount) = self.reserved_amounts.get_mut(&charge.balance_key) {
-            *amount -= entry.reserved_amount;
-            if *amount == 0 {
-                self.reserved_amounts.remove(&charge.balance_key);
-            }
-        }
+        let validity = self.unlink_entry(id).candidate.validity;
         let queue = self.queues.get_mut(&validity.nonce_key);
         let queue = queue.expect("an entry has a queue");
-        queue.ids.remove(&validity.nonce);
+        if validity.nonce < queue.pending_nonce {
+            for (_, id) in queue.ids.range(validity.nonce..queue.pending_nonce) {
+                self.accounts.release_funds(&self.entries[id]);
+            }
+            queue.pending_nonce = validity.nonce;
+        }
         self.update_queue(&validity.nonce_key);
     }
 
-    /// Removes the transactions that the next block cannot include, and those beyond their time to
-    /// live. It visits every transaction.
+    /// Records that a committed transaction has used `nonce` of the counter `nonce_key`.
+    pub(crate) fn advance_queue(&mut self, nonce_key: &Key, nonce: u64) {
+        let Some(queue) = self.queues.get_mut(nonce_key) else {
+            return;
+        };
+        assert_eq!(queue.committed_nonce, nonce, "no nonce is skipped");
+        queue.committed_nonce += 1;
+        match queue.ids.get(&nonce) {
+            Some(&id) => drop(self.unlink_entry(id)),
+            None => queue.pending_nonce += 1,
+        }
+        self.update_queue(nonce_key);
+    }
+
+    pub(crate) fn mark_stale(&mut self, id: Hash) {
+        let entry = self.unlink_entry(id);
+        let nonce_key = entry.candidate.validity.nonce_key;
+        self.link_entry(Entry {
+            stale_height: Some(self.version.height),
+            ..entry
+        });
+        self.update_queue(&nonce_key);
+    }
+
+    /// Removes the transactions beyond their time to live. It visits every transaction.
     pub fn remove_expired(&mut self, now: Instant) {
         let is_expired = |entry: &&Entry| {
-            entry.candidate.validity.expiry_height <= self.version.height
-                || now.saturating_duration_since(entry.admitted_at) >= self.options.time_to_live
+            now.saturating_duration_since(entry.admitted_at) >= self.options.time_to_live
         };
         let entries = self.entries.values().filter(is_expired);
         for id in Vec::from_iter(entries.map(|entry| entry.candidate.id)) {
             self.remove_entry(id);
-        }
-    }
-
-    /// Applies the committed `block`, which gave `version` and `receipts`. Without the receipts, or
-    /// after a skipped height, the stored nonces are unknown, so the pool becomes empty. A repeated
-    /// height has no effect.
-    pub fn handle_commit(&mut self, version: StateVersion, block: &Block, receipts: Option<&[u8]>) {
-        if version.height <= self.version.height {
-            return;
-        }
-        let Some(receipts) = receipts.filter(|_| version.height == self.version.height + 1) else {
-            *self = Self::new(version, self.options);
-            return;
-        };
-        let mut effects = BlockEffects::default();
-        for (bytes, &status) in block.iter_transactions().zip(receipts) {
-            if let Some(envelope) = Envelope::parse(bytes) {
-                self.apply_receipt(bytes, envelope, status, &mut effects);
-            }
-        }
-        self.version = version;
-        self.recent_effects.push_front(effects);
-        self.recent_effects.truncate(RECENT_BLOCK_COUNT);
-    }
-
-    fn apply_receipt(
-        &mut self,
-        bytes: &[u8],
-        envelope: Envelope<'_>,
-        status: u8,
-        effects: &mut BlockEffects,
-    ) {
-        let validity = envelope.derive_validity();
-        let queue = self.queues.get(&validity.nonce_key);
-        let stored_id = queue.and_then(|queue| queue.ids.get(&validity.nonce).copied());
-        if !Status::is_nonce_used(status) {
-            // The failure of a forged copy, or of a misplaced one, says nothing about the stored bytes.
-            if let Some(id) = stored_id
-                && self.entries[&id].candidate.bytes == bytes
-                && status != Status::InvalidNonce as u8
-            {
-                self.remove_entry(id);
-            }
-            return;
-        }
-        let (charge, next_nonce) = (envelope.derive_charge(), validity.nonce.saturating_add(1));
-        let debit = if status == 0 { charge.debit } else { 0 };
-        effects.nonces.insert(validity.nonce_key, next_nonce);
-        *effects.debits.entry(charge.balance_key).or_default() +=
-            u128::from(charge.fee) + u128::from(debit);
-        if let Some(id) = stored_id {
-            self.remove_entry(id);
-        }
-        if let Some(queue) = self.queues.get_mut(&validity.nonce_key) {
-            assert_eq!(queue.committed_nonce, validity.nonce, "no nonce is skipped");
-            queue.committed_nonce = next_nonce;
-            self.update_queue(&validity.nonce_key);
         }
     }
 }

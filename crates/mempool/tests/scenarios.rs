@@ -9,7 +9,7 @@ use kiroa_ledger::{
     Envelope, Genesis, Ledger, Operation, Output, RecordId, SigningKey, Status, TransactionBody,
 };
 use kiroa_mempool::{
-    Admission, BlockLimits, Candidate, Evidence, Funds, Mempool, MempoolOptions, Refusal,
+    Admission, BlockLimits, Candidate, Evidence, Mempool, MempoolOptions, Refusal,
 };
 use kiroa_reference::DeclaredBlock;
 use kiroa_types::{
@@ -147,10 +147,8 @@ impl Chain {
             height: self.pool.version().height,
             status: self.execute_block(&self.pack_block(&[transaction])).0[0],
             expected_nonce: read_counter(envelope.derive_validity().nonce_key),
-            funds: Some(Funds {
-                balance: read_counter(envelope.derive_charge().balance_key),
-                is_frozen: false,
-            }),
+            funds: Candidate::parse(transaction)
+                .map(|it| it.read_funds(|key| self.read_value(&key))),
         }
     }
 

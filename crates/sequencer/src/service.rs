@@ -7,21 +7,23 @@ use std::{
 };
 
 use kiroa_client::{ApiError, BlockResult, CheckOptions, Client, ClientError, Submission};
-use kiroa_ledger::{Envelope, Status, decode_counter};
+use kiroa_ledger::{Ledger, Status};
 use kiroa_mempool::{
     Admission, BlockLimits, Candidate, Evidence, Funds, Mempool, MempoolOptions, Refusal,
 };
 use kiroa_types::{
-    Block, BlockContext, Hash, Key, StateVersion,
+    AccessSets, Block, BlockContext, Hash, Key, Runtime, StateVersion, Value,
     limits::{MAX_CHECK_KEYS, MAX_CHECK_TRANSACTIONS, MAX_QUERY_KEYS},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, watch},
+};
 
-/// A transaction has over 21 bytes for each key of its own, so this also bounds the keys of a
-/// check. It is below the size limit of a request.
-const MAX_CHECK_BYTES: usize = MAX_CHECK_KEYS * 21;
+/// Leaves room for the other fields within the 256 KiB of a request.
+const MAX_CHECK_BYTES: usize = 240 << 10;
 /// Keeps this service within the cluster's limit on the unanswered queries of one client.
 const MAX_CONCURRENT_CHECKS: usize = 32;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,6 +42,8 @@ pub struct MempoolAnswer<T> {
 struct State {
     pool: Mempool,
     expired_at: Instant,
+    /// Whether a task runs [`MempoolService::recheck_stale`].
+    is_rechecking: bool,
 }
 
 /// A mempool for concurrent tasks. Clones share it.
@@ -49,6 +53,7 @@ pub struct MempoolService {
     state: Arc<Mutex<State>>,
     committed_height: watch::Sender<u64>,
     check_permits: Arc<Semaphore>,
+    runtime: Handle,
 }
 
 /// A candidate without a decision.
@@ -58,28 +63,36 @@ struct Undecided {
     candidate: Candidate,
 }
 
+/// Returns how many of `candidates` are within the limits of one check.
 fn count_checkable(candidates: &[Undecided]) -> usize {
-    let mut byte_count = 0;
-    let is_within_limit = |it: &&Undecided| {
-        byte_count += it.candidate.as_bytes().len();
-        byte_count <= MAX_CHECK_BYTES
-    };
     let candidates = candidates.iter().take(MAX_CHECK_TRANSACTIONS);
-    candidates.take_while(is_within_limit).count()
+    let transactions = Vec::from_iter(candidates.map(|it| it.candidate.as_bytes()));
+    let (mut sets, mut byte_count) = (AccessSets::default(), 0);
+    Ledger::VERSION_2.declare_unordered_accesses(&transactions, &mut sets);
+    let is_within_limits = |&(bytes, &access_count): &(&&[u8], &u32)| {
+        byte_count += bytes.len();
+        // Another schedule declares at most one more key, which is the config of asset 0.
+        byte_count <= MAX_CHECK_BYTES && (access_count as usize) < MAX_CHECK_KEYS
+    };
+    let pairs = transactions.iter().zip(&sets.ends);
+    pairs.take_while(is_within_limits).count()
 }
 
 impl MempoolService {
-    /// Creates an empty mempool on the committed `version`.
+    /// Creates an empty mempool on the committed `version`. Call it within a Tokio runtime, on which
+    /// it checks transactions again that a commit may have left unable to pay.
     pub fn new(client: Client, version: StateVersion, options: MempoolOptions) -> Self {
         let state = State {
             pool: Mempool::new(version, options),
             expired_at: Instant::now(),
+            is_rechecking: false,
         };
         Self {
             client,
             state: Arc::new(Mutex::new(state)),
             committed_height: watch::Sender::new(version.height),
             check_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_CHECKS)),
+            runtime: Handle::current(),
         }
     }
 
@@ -151,6 +164,10 @@ impl MempoolService {
             state.pool.remove_expired(now);
             state.expired_at = now;
         }
+        if !state.is_rechecking && state.pool.iter_stale().next().is_some() {
+            state.is_rechecking = true;
+            self.runtime.spawn(self.clone().recheck_stale());
+        }
         self.committed_height
             .send_replace(state.pool.version().height);
     }
@@ -175,10 +192,13 @@ impl MempoolService {
         while !undecided.is_empty() {
             let version = self.read_pool(Mempool::version).value;
             let count = count_checkable(&undecided);
-            match self
-                .admit_checked(&undecided[..count], version, &mut refusals)
-                .await
-            {
+            let result = tokio::select! {
+                result = self.admit_checked(&undecided[..count], version, &mut refusals) => result,
+                // While a replica is down, a read of a version that the others have dropped is
+                // retried instead of refused.
+                () = self.wait_for_height(version.height + Mempool::MAX_EVIDENCE_AGE + 1) => continue,
+            };
+            match result {
                 Ok(repeated) => drop(undecided.splice(..count, repeated)),
                 Err(ClientError::Api(ApiError::NotRetained { .. })) => {
                     self.wait_for_height(version.height + 1).await;
@@ -229,10 +249,8 @@ impl MempoolService {
                     admission == Ok(Admission::NeedsFunds)
                 });
             }
-            let envelopes = remaining
-                .iter()
-                .filter_map(|(it, _)| Envelope::parse(it.candidate.as_bytes()));
-            let funds = self.read_funds(envelopes.collect(), version.height).await?;
+            let unfunded = remaining.iter().map(|(it, _)| &it.candidate);
+            let funds = self.read_funds(unfunded.collect(), version.height).await?;
             for ((_, evidence), funds) in remaining.iter_mut().zip(funds) {
                 evidence.funds = Some(funds);
             }
@@ -242,27 +260,44 @@ impl MempoolService {
 
     async fn read_funds(
         &self,
-        envelopes: Vec<Envelope<'_>>,
+        candidates: Vec<&Candidate>,
         height: u64,
     ) -> Result<Vec<Funds>, ClientError> {
-        let derive_keys =
-            |it: &Envelope<'_>| (it.derive_charge().balance_key, it.derive_frozen_keys());
-        let payers = Vec::from_iter(envelopes.iter().map(derive_keys));
-        let keys = payers.iter().flat_map(|(balance_key, frozen_keys)| {
-            frozen_keys.iter().chain([balance_key]).copied()
-        });
-        let mut keys = Vec::from_iter(keys);
+        let mut keys = Vec::from_iter(candidates.iter().flat_map(|it| it.list_funds_keys()));
         keys.sort_unstable();
         keys.dedup();
         let mut values = BTreeMap::new();
         for keys in keys.chunks(MAX_QUERY_KEYS) {
             let (_, records) = self.client.get_records(keys, Some(height)).await?;
-            values.extend(records.into_iter().map(|record| (record.key, record.value)));
+            for record in records {
+                let message = || format!("the value of key {} is too long", record.key);
+                let value = Value::new(&record.value);
+                let value = value.ok_or_else(|| ClientError::InvalidResponse(message()))?;
+                values.insert(record.key, value);
+            }
         }
-        let funds = payers.iter().map(|(balance_key, frozen_keys)| Funds {
-            balance: decode_counter(&values[balance_key]).unwrap_or(0),
-            is_frozen: frozen_keys.iter().any(|key| !values[key].is_empty()),
-        });
+        let funds = candidates
+            .iter()
+            .map(|it| it.read_funds(|key| values[&key]));
         Ok(funds.collect())
+    }
+
+    /// Decides the stale transactions, until none remains. After a failure, the next commit calls
+    /// it again.
+    async fn recheck_stale(self) {
+        loop {
+            let transactions = self.read_pool(|pool| {
+                let candidates = pool.iter_stale().take(MAX_CHECK_TRANSACTIONS);
+                Vec::from_iter(candidates.map(|it| it.as_bytes().to_vec()))
+            });
+            if transactions.value.is_empty() {
+                break;
+            }
+            if let Err(cause) = self.admit_transactions(&transactions.value).await {
+                tracing::warn!(%cause, "cannot check whether pending transactions can still pay");
+                break;
+            }
+        }
+        self.state.lock().is_rechecking = false;
     }
 }

@@ -3,6 +3,7 @@
 mod bounds;
 mod commands;
 mod faults;
+mod mempool;
 mod network;
 mod rebuilds;
 mod requests;

@@ -1,0 +1,415 @@
+//! Transactions of rules 2 that change whether others can pay, beside a sequential chain.
+
+use std::{collections::BTreeMap, sync::Mutex, time::Instant};
+
+use kiroa_ledger::{
+    Address, Envelope, Genesis, Ledger, Leg, Operation, Output, RecordId, SigningKey, Status,
+    TransactionBody,
+};
+use kiroa_mempool::{
+    Admission, BlockLimits, Candidate, Evidence, Mempool, MempoolOptions, Refusal,
+};
+use kiroa_reference::DeclaredBlock;
+use kiroa_types::{
+    Block, BlockContext, GenesisSource, Hash, Key, Partitioning, StateVersion, Value, encode_batch,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+/// The authority, and the issuer of both assets.
+const ISSUER: usize = 3;
+const BALANCE: u64 = 1000;
+const PENDING: Result<Admission, Refusal> = Ok(Admission::Pending);
+
+#[derive(Clone, Copy)]
+struct Fields {
+    sender: usize,
+    sponsor: Option<usize>,
+    lane: u16,
+    nonce: u64,
+    asset: u32,
+    fee: u64,
+}
+
+const FIRST: Fields = Fields {
+    sender: 0,
+    sponsor: None,
+    lane: 0,
+    nonce: 0,
+    asset: 0,
+    fee: 1,
+};
+
+struct Chain {
+    keys: [SigningKey; 4],
+    addresses: [Address; 4],
+    state: BTreeMap<Key, Value>,
+    pool: Mempool,
+}
+
+impl Chain {
+    fn new() -> Self {
+        let keys = [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32]));
+        let addresses = keys.each_ref().map(|key| *key.address());
+        let balances = addresses.map(Hash).map(|address| {
+            [0, 1].map(|id| {
+                format!(r#"{{"address": "{address}", "asset": {id}, "amount": {BALANCE}}}"#)
+            })
+        });
+        let (issuer, balances) = (Hash(addresses[ISSUER]), balances.concat().join(","));
+        let genesis = Genesis::parse(format!(
+            r#"{{"chain_id": 1, "min_fee": 1, "rules": 2, "authority": "{issuer}", "balances": [{balances}],
+                "assets": [{{"id": 0, "issuer": "{issuer}"}}, {{"id": 1, "issuer": "{issuer}"}}]}}"#
+        ));
+        let state = Mutex::new(BTreeMap::new());
+        let sink = |records: &[(Key, Value)]| state.lock().unwrap().extend(records.iter().copied());
+        (genesis.unwrap()).emit_records(Partitioning::new(1).unwrap(), 0, &sink);
+        Self {
+            keys,
+            addresses,
+            state: state.into_inner().unwrap(),
+            pool: Mempool::new(StateVersion::default(), MempoolOptions::default()),
+        }
+    }
+
+    fn sign_operation(&self, fields: Fields, operation: Operation<'_>) -> Vec<u8> {
+        let body = TransactionBody {
+            chain_id: 1,
+            lane: fields.lane,
+            asset: fields.asset,
+            nonce: fields.nonce,
+            expiry_height: u64::MAX,
+            fee: fields.fee,
+            sender: &self.addresses[fields.sender],
+            fee_payer: fields.sponsor.map(|index| &self.addresses[index]),
+            memo: &[],
+            operation,
+        };
+        let find_key = |address| self.keys.iter().find(|it| it.address() == address).unwrap();
+        body.sign(&Vec::from_iter(body.iter_signers().map(find_key)))
+    }
+
+    fn sign_payment(&self, fields: Fields, amount: u64) -> Vec<u8> {
+        self.sign_operation(fields, Operation::Transfer(&[Output::new([9; 32], amount)]))
+    }
+
+    fn read_value(&self, key: &Key) -> Value {
+        let value = self.state.get(key).copied();
+        value.unwrap_or(Value::ABSENT)
+    }
+
+    fn get_context(&self, ancestor_count: usize) -> BlockContext {
+        BlockContext {
+            height: self.pool.version().height + 1 + ancestor_count as u64,
+            fee_recipient: self.addresses[2],
+        }
+    }
+
+    fn pack_block(&self, transactions: &[impl AsRef<[u8]>]) -> Block {
+        Block::from_batches(self.get_context(0), &[encode_batch(transactions)]).unwrap()
+    }
+
+    fn execute_block(&self, block: &Block) -> (Vec<u8>, Vec<(Key, Value)>) {
+        let declared = DeclaredBlock::new(&Ledger::VERSION_2, block);
+        let values = declared.keys().iter().map(|it| self.read_value(it));
+        declared.execute(&vec![true; block.transaction_count()], values.collect())
+    }
+
+    fn gather_evidence(&self, transaction: &[u8]) -> Evidence {
+        let validity = Envelope::parse(transaction).unwrap().derive_validity();
+        let context = BlockContext {
+            fee_recipient: [0; 32],
+            ..self.get_context(0)
+        };
+        let block = Block::from_batches(context, &[encode_batch(&[transaction])]).unwrap();
+        let candidate = Candidate::parse(transaction).unwrap();
+        Evidence {
+            height: self.pool.version().height,
+            status: self.execute_block(&block).0[0],
+            expected_nonce: self.read_value(&validity.nonce_key).to_counter().unwrap(),
+            funds: Some(candidate.read_funds(|key| self.read_value(&key))),
+        }
+    }
+
+    /// Offers the funds only when the pool asks for them.
+    fn admit_with(&mut self, transaction: &[u8], evidence: Evidence) -> Result<Admission, Refusal> {
+        let (candidate, now) = (Candidate::parse(transaction).unwrap(), Instant::now());
+        let check = Evidence {
+            funds: None,
+            ..evidence
+        };
+        match self.pool.admit_transaction(&candidate, check, now) {
+            Ok(Admission::NeedsFunds) => self.pool.admit_transaction(&candidate, evidence, now),
+            result => result,
+        }
+    }
+
+    fn admit_transaction(&mut self, transaction: &[u8]) -> Result<Admission, Refusal> {
+        self.admit_with(transaction, self.gather_evidence(transaction))
+    }
+
+    #[track_caller]
+    fn admit_all(&mut self, transactions: &[Vec<u8>]) {
+        for transaction in transactions {
+            assert_eq!(self.admit_transaction(transaction), PENDING);
+        }
+    }
+
+    fn recheck_stale(&mut self) {
+        for candidate in Vec::from_iter(self.pool.iter_stale().cloned()) {
+            self.admit_transaction(candidate.as_bytes()).ok();
+        }
+        assert_eq!(self.pool.iter_stale().count(), 0);
+    }
+
+    fn commit_block(&mut self, block: &Block) -> Vec<u8> {
+        let (statuses, changes) = self.execute_block(block);
+        self.state.extend(changes);
+        let version = self.pool.version().derive_child(&block.compute_hash());
+        self.pool.handle_commit(version, block, Some(&statuses));
+        statuses
+    }
+
+    fn commit_rival(&mut self, transaction: Vec<u8>) {
+        assert_eq!(self.commit_block(&self.pack_block(&[transaction])), [0]);
+    }
+
+    fn build_block(&self, ancestors: &[Block]) -> Block {
+        let context = self.get_context(ancestors.len());
+        (self.pool).build_block(context, ancestors, BlockLimits::default())
+    }
+
+    fn commit_next_block(&mut self) -> Vec<u8> {
+        let statuses = self.commit_block(&self.build_block(&[]));
+        self.recheck_stale();
+        statuses
+    }
+
+    /// Signs the nonces 0 to 4 of lane 1 of account 0.
+    fn sign_queue(&self, amount: u64) -> Vec<Vec<u8>> {
+        let fields = Fields { lane: 1, ..FIRST };
+        Vec::from_iter((0..5).map(|nonce| self.sign_payment(Fields { nonce, ..fields }, amount)))
+    }
+
+    /// Each has a higher priority than the payments of account 0, and keeps them from paying.
+    fn sign_obstacles(&self) -> [Vec<u8>; 4] {
+        let fields = Fields { fee: 9, ..FIRST };
+        let [by_other, by_issuer] = [1, ISSUER].map(|sender| Fields { sender, ..fields });
+        let sponsored = Fields {
+            sponsor: Some(1),
+            ..fields
+        };
+        let legs = [Leg::new(self.addresses[0], [9; 32], 0, BALANCE)];
+        [
+            self.sign_operation(sponsored, Operation::Sweep(&[9; 32])),
+            self.sign_operation(by_other, Operation::Exchange(&legs)),
+            self.sign_operation(by_issuer, Operation::SetFrozen(&self.addresses[0], true)),
+            self.sign_operation(by_issuer, Operation::SetMinFee(2)),
+        ]
+    }
+}
+
+#[test]
+fn payments_that_another_transaction_leaves_unpaid_enter_no_block_and_are_removed() {
+    for obstacle in Chain::new().sign_obstacles() {
+        let mut chain = Chain::new();
+        chain.admit_all(&chain.sign_queue(1));
+        assert_eq!(chain.admit_transaction(&obstacle), PENDING);
+        let parent = chain.pack_block(&[&obstacle]);
+        assert_eq!(chain.build_block(&[parent]).transaction_count(), 0);
+        assert_eq!(chain.commit_next_block(), [0]);
+        assert_eq!(chain.pool.count_transactions(), 0);
+
+        let mut chain = Chain::new();
+        chain.admit_all(&chain.sign_queue(1));
+        chain.commit_rival(obstacle);
+        assert!(chain.commit_next_block().is_empty());
+        assert_eq!(chain.pool.count_transactions(), 0);
+    }
+}
+
+#[test]
+fn pending_debit_reserves_the_balance_whoever_pays_its_fee() {
+    for obstacle in &Chain::new().sign_obstacles()[..2] {
+        let mut chain = Chain::new();
+        assert_eq!(chain.admit_transaction(obstacle), PENDING);
+        let expected = Err(Refusal::FeeUnpaid {
+            available_amount: 0,
+        });
+        assert_eq!(chain.admit_transaction(&chain.sign_queue(1)[0]), expected);
+    }
+}
+
+#[test]
+fn restriction_without_permission_delays_nobody() {
+    let mut chain = Chain::new();
+    let (victim, fee) = (chain.addresses[0], 9);
+    let operations = [Operation::SetFrozen(&victim, true), Operation::SetMinFee(2)];
+    for (sender, operation) in (1..).zip(operations) {
+        chain.admit_all(&[chain.sign_operation(
+            Fields {
+                sender,
+                fee,
+                ..FIRST
+            },
+            operation,
+        )]);
+    }
+    chain.admit_all(&chain.sign_queue(1));
+    assert_eq!(chain.commit_next_block(), [10, 10, 0, 0, 0, 0, 0]);
+}
+
+#[test]
+fn payments_stay_pending_and_commit_if_a_deposit_follows_a_sweep() {
+    let mut chain = Chain::new();
+    chain.admit_all(&chain.sign_queue(1));
+    let [sweep, ..] = chain.sign_obstacles();
+    chain.commit_rival(sweep);
+    let deposit = Operation::Sweep(&chain.addresses[0]);
+    chain.commit_rival(chain.sign_operation(Fields { sender: 1, ..FIRST }, deposit));
+    let nonce_key = RecordId::LaneNonce(1, &chain.addresses[0]).derive_key();
+    assert_eq!(chain.pool.find_pending_nonce(&nonce_key), Some(5));
+    let mut forged = chain.sign_queue(1).remove(0);
+    forged[150] ^= 1;
+    let evidence = Evidence {
+        status: Status::InvalidSignature as u8,
+        ..chain.gather_evidence(&forged)
+    };
+    assert_eq!(chain.admit_with(&forged, evidence), PENDING);
+    chain.recheck_stale();
+    assert_eq!(chain.commit_next_block(), [0; 5]);
+}
+
+#[test]
+fn transfers_above_the_balance_share_a_block() {
+    let mut chain = Chain::new();
+    chain.admit_all(&chain.sign_queue(BALANCE + 1));
+    assert_eq!(chain.commit_next_block(), [9; 5]);
+}
+
+#[test]
+fn transactions_behind_a_gap_reserve_only_against_their_own_lane() {
+    let mut chain = Chain::new();
+    let stuck = |nonce| Fields { nonce, ..FIRST };
+    chain.admit_all(&[chain.sign_operation(stuck(1), Operation::Sweep(&[9; 32]))]);
+    let refusal = chain.admit_transaction(&chain.sign_payment(stuck(2), 1));
+    assert_eq!(refusal.unwrap_err().get_code(), "fee_unpaid");
+    chain.admit_all(&chain.sign_queue(1));
+    assert_eq!(chain.commit_next_block(), [0; 5]);
+    chain.admit_all(&[chain.sign_payment(FIRST, 1)]);
+    let refusal = chain.admit_transaction(&chain.sign_payment(Fields { lane: 2, ..FIRST }, 1));
+    assert_eq!(refusal.unwrap_err().get_code(), "fee_unpaid");
+    assert_eq!(chain.commit_next_block(), [0; 2]);
+}
+
+#[test]
+fn fees_are_compared_as_multiples_of_the_minimum_of_their_asset() {
+    let mut chain = Chain::new();
+    let describe = |sender, asset, fee| Fields {
+        sender,
+        asset,
+        fee,
+        ..FIRST
+    };
+    // The pool must forget this minimum.
+    chain.admit_all(&[chain.sign_payment(describe(2, 1, 1), 1)]);
+    assert_eq!(chain.commit_next_block(), [0]);
+    chain.commit_rival(chain.sign_operation(describe(ISSUER, 1, 0), Operation::SetMinFee(100)));
+    let payments = [describe(0, 1, 250), describe(1, 0, 3)].map(|it| chain.sign_payment(it, 1));
+    chain.admit_all(&payments);
+    let block = chain.build_block(&[]);
+    assert!(block.iter_transactions().eq(payments.iter().rev()));
+    for (sender, asset, min_fee) in [(0, 0, 4), (1, 1, 330)] {
+        let [low, high] =
+            [min_fee - 1, min_fee].map(|fee| chain.sign_payment(describe(sender, asset, fee), 1));
+        let min_fee = min_fee.into();
+        let expected = Err(Refusal::ReplacementUnderpriced { min_fee });
+        assert_eq!(chain.admit_transaction(&low), expected);
+        assert_eq!(chain.admit_transaction(&high), PENDING);
+    }
+}
+
+fn sign_random_transaction(chain: &Chain, random: &mut StdRng) -> Vec<u8> {
+    let (sender, lane) = (random.random_range(0..4), random.random_range(0..2));
+    let nonce_key = RecordId::LaneNonce(lane, &chain.addresses[sender]).derive_key();
+    let committed_nonce = chain.read_value(&nonce_key).to_counter().unwrap();
+    let pending_nonce = chain.pool.find_pending_nonce(&nonce_key);
+    let fields = Fields {
+        sender,
+        sponsor: random.random_bool(0.2).then(|| random.random_range(0..4)),
+        lane,
+        nonce: match random.random_bool(0.7) {
+            true => pending_nonce.unwrap_or(committed_nonce),
+            false => committed_nonce + random.random_range(0..4),
+        },
+        asset: random.random_range(0..2),
+        fee: random.random_range(0..30),
+    };
+    let other = &chain.addresses[random.random_range(0..4)];
+    let outputs = [Output::new(*other, random.random_range(1..BALANCE))];
+    let payer = chain.addresses[random.random_range(0..4)];
+    let legs = [Leg::new(
+        payer,
+        *other,
+        random.random_range(0..2),
+        outputs[0].amount(),
+    )];
+    let operation = match random.random_range(0..16) {
+        0 | 1 => Operation::Sweep(other),
+        2 | 3 if fields.sponsor.is_none() => Operation::Exchange(&legs),
+        4 | 5 => Operation::SetFrozen(other, random.random_bool(0.4)),
+        6 => Operation::SetMinFee(random.random_range(0..10)),
+        7 => Operation::BurnFrozen(other, outputs[0].amount()),
+        8 => Operation::Mint(&outputs[0]),
+        9 => Operation::Hold(&outputs[0], u64::MAX),
+        _ => Operation::Transfer(&outputs),
+    };
+    chain.sign_operation(fields, operation)
+}
+
+/// Evidence is up to a few blocks old, stale entries are decided late, proposals have ancestors, and
+/// other validators commit transactions that the pool lacks.
+#[test]
+fn random_operations_yield_only_paying_transactions_and_leave_no_executable_one_behind() {
+    let mut included_count = 0;
+    for seed in 0..200 {
+        let (mut chain, mut random) = (Chain::new(), StdRng::seed_from_u64(seed));
+        let mut checked = Vec::new();
+        for _ in 0..200 {
+            let transaction = sign_random_transaction(&chain, &mut random);
+            if random.random_bool(0.04) {
+                chain.commit_block(&chain.pack_block(&[transaction]));
+                continue;
+            }
+            checked.push((chain.gather_evidence(&transaction), transaction));
+            if random.random_bool(0.08) {
+                let mut blocks = vec![chain.build_block(&[])];
+                if random.random_bool(0.5) {
+                    chain
+                        .admit_transaction(&sign_random_transaction(&chain, &mut random))
+                        .ok();
+                    blocks.push(chain.build_block(&blocks));
+                }
+                for block in blocks {
+                    let statuses = chain.commit_block(&block);
+                    let is_paid = statuses.iter().all(|&it| Status::is_nonce_used(it));
+                    assert!(is_paid, "seed {seed}: {statuses:?}");
+                    included_count += statuses.len();
+                }
+                let stale = chain.pool.iter_stale().map(|it| it.as_bytes().to_vec());
+                checked.extend(stale.map(|it| (chain.gather_evidence(&it), it)));
+            }
+            while !checked.is_empty() && random.random_bool(0.6) {
+                let (evidence, bytes) = checked.swap_remove(random.random_range(0..checked.len()));
+                chain.admit_with(&bytes, evidence).ok();
+            }
+        }
+        while chain.commit_next_block().len() + chain.commit_next_block().len() > 0 {}
+        for (address, lane) in chain.addresses.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let nonce_key = RecordId::LaneNonce(lane, address).derive_key();
+            let nonce = chain.read_value(&nonce_key).to_counter();
+            let pending_nonce = chain.pool.find_pending_nonce(&nonce_key);
+            assert_eq!(pending_nonce.or(nonce), nonce, "seed {seed}");
+        }
+    }
+    assert!(included_count > 5000, "{included_count}");
+}
