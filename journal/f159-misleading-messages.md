@@ -8,6 +8,7 @@ Model-run tests of the manual, of public bug reports and of the libraries' assum
 | A missing signature is invalid hex | The parser knew no partial transaction. | It and `kiroa sign` name each account and the signatures that it lacks. | `errors_name_missing_signatures_accounts_and_repeated_members` |
 | A repeated member is not named | One error covered every invalid account. | Its own error, in Rust and Python. | the same, and `test_repeated_member_is_named` |
 | A member "is none" | The transaction did not describe its account. | The error says so, and names the flags. | the same |
+| A damaged file of a k-of-n account is called a bad key file, and `kiroa sign` refuses the comments that `pack` takes | Any error of its parser selected the other format, and the commands read lines separately. | A file with `members` gets its own errors, and one function reads the lines. | the same |
 | `kiroa top` counts a spare as unhealthy | Only `voting` counted. | `spare` counts too. | `test_top_counts_an_idle_spare_as_healthy` |
 | OpenAPI has signed formats | `utoipa`'s default | Its feature `non_strict_integers`. That alone writes `u-int64`, which no generator knows, so the gateway corrects the name. | `bad_requests_get_errors_that_name_the_cause` |
 | A byte order mark is refused | `serde_json` refuses it. | It is skipped. | the same |

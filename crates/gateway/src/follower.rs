@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use kiroa_client::{ApiError, BlockChanges, Client, ClientError};
 use kiroa_ledger::{GenesisRecords, Ledger};
 use kiroa_reference::DeclaredBlock;
@@ -38,6 +38,7 @@ use crate::{
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A committed block that the feed has not supplied after one to two of these is executed.
 const FEED_TIMEOUT: Duration = Duration::from_secs(1);
+const CONCURRENT_HEADER_COUNT: usize = 32;
 /// The number of transactions in one parallel verification task.
 const VERIFICATION_CHUNK_SIZE: usize = 512;
 
@@ -207,12 +208,26 @@ impl Follower {
             _ if height == base.version.height => Ok(base),
             _ => Ok::<_, GatewayError>(wait_for_header(&client, Some(height)).await?),
         };
-        for height in end_heights {
+        let compare_result = async |height| {
             let header = find_header(height).await?;
-            if !index.matches_result(&header, compute_header_hash(&header, ledger))? {
-                return Err(GatewayError::OtherChain(height));
+            match index.matches_result(&header, compute_header_hash(&header, ledger))? {
+                true => Ok(()),
+                false => Err(GatewayError::OtherChain(height)),
             }
-        }
+        };
+        let (start_height, end_height) = index.find_unnumbered_heights()?.into_inner();
+        let lowest_height = match replayed_headers {
+            Some(_) => 0,
+            None => base.version.height,
+        };
+        let heights = end_heights
+            .into_iter()
+            .chain(start_height.max(lowest_height)..=end_height);
+        let comparisons = stream::iter(heights).map(&compare_result);
+        comparisons
+            .buffered(CONCURRENT_HEADER_COUNT)
+            .try_collect::<()>()
+            .await?;
         let chain = match chain {
             Some(chain) => {
                 let (height, block_path) = (chain.version.height, &options.block_path);

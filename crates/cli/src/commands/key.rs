@@ -114,13 +114,14 @@ pub(super) fn load_signer(path: &Path) -> Result<Signer> {
     }
     // A pipe can be read only once, and `load_key` reports every error.
     let text = path.is_file().then(|| read_text(path).ok()).flatten();
-    match text.and_then(|text| serde_json::from_str::<MultisigFile>(&text).ok()) {
-        Some(file) => file
-            .to_multisig()
-            .map(Signer::Multisig)
-            .with_context(|| format!("cannot use {}", path.display())),
-        None => Ok(Signer::Key(load_key(path)?.into())),
-    }
+    // The parser's errors can quote the text, which must therefore have no seed.
+    let is_multisig = |text: &String| text.contains("\"members\"") && !text.contains("\"seed\"");
+    let Some(text) = text.filter(is_multisig) else {
+        return Ok(Signer::Key(load_key(path)?.into()));
+    };
+    let parse_account = || serde_json::from_str::<MultisigFile>(&text)?.to_multisig();
+    (parse_account().map(Signer::Multisig))
+        .with_context(|| format!("cannot use the k-of-n account in {}", path.display()))
 }
 
 fn create_file(path: &Path, content: &impl Serialize) -> Result<()> {

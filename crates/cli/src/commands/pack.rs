@@ -52,20 +52,24 @@ fn parse_transaction(text: &str, is_well_formed: fn(&[u8]) -> bool) -> Result<Ve
     Ok(bytes)
 }
 
-pub(super) fn read_transactions(
-    path: &Path,
-    is_well_formed: fn(&[u8]) -> bool,
-) -> Result<Vec<Vec<u8>>> {
+/// Passes each line of the file at `path` to `parse`, without blank lines and `#` comments.
+pub(super) fn parse_lines<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
     let text = read_text(path)?;
     let lines = text.lines().filter_map(|line| line.split('#').next());
     (1..)
         .zip(lines.map(str::trim))
         .filter(|(_, line)| !line.is_empty())
         .map(|(line_number, line)| {
-            parse_transaction(line, is_well_formed)
-                .with_context(|| format!("{}, line {line_number}", path.display()))
+            parse(line).with_context(|| format!("{}, line {line_number}", path.display()))
         })
         .collect()
+}
+
+pub(super) fn read_transactions(
+    path: &Path,
+    is_well_formed: fn(&[u8]) -> bool,
+) -> Result<Vec<Vec<u8>>> {
+    parse_lines(path, |line| parse_transaction(line, is_well_formed))
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {

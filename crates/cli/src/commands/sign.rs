@@ -5,13 +5,13 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use kiroa_harness::read_text;
+use anyhow::{Result, bail, ensure};
 use kiroa_ledger::{Leg, Operation, Output, SigningError, TransactionBody};
 use kiroa_types::Hash;
 
 use super::{
     key::load_key,
+    pack::parse_lines,
     signing::{describe_missing_signatures, parse_partial, print_transaction},
 };
 
@@ -27,7 +27,8 @@ pub(crate) struct Arguments {
     /// Needed if the key could sign for several.
     #[arg(long = "for", value_name = "ADDRESS")]
     account: Option<Hash>,
-    /// A file with one partial transaction on each line, or `-` for standard input.
+    /// A file with one partial transaction on each line, or `-` for standard input. Blank lines and
+    /// `#` comments are ignored.
     #[arg(default_value = "-")]
     file: PathBuf,
 }
@@ -95,30 +96,21 @@ pub(super) fn describe_body(body: &TransactionBody<'_>) -> String {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
-    let (key, text) = (load_key(&arguments.key)?, read_text(&arguments.file)?);
-    let (path, mut partials) = (arguments.file.display(), Vec::new());
-    for (line_number, line) in (1..)
-        .zip(text.lines())
-        .filter(|(_, it)| !it.trim().is_empty())
-    {
-        let sign_line = || -> Result<_> {
-            let mut partial = parse_partial(line)?;
-            let account = match arguments.account {
-                Some(Hash(account)) => partial.sign_for(&account, &key).map(|()| account),
-                None => partial.sign(&key),
-            };
-            match account {
-                Err(error @ SigningError::SeveralAccounts { .. }) => bail!("{error} with --for"),
-                Err(error @ (SigningError::NotASigner(_) | SigningError::NotAMember { .. })) => {
-                    bail!(
-                        "{error}. Members can sign only for a k-of-n account whose file was given as --key, --fee-payer or --account"
-                    )
-                }
-                account => Ok((Hash(account?), partial)),
-            }
+    let (key, path) = (load_key(&arguments.key)?, arguments.file.display());
+    let partials = parse_lines(&arguments.file, |line| {
+        let mut partial = parse_partial(line)?;
+        let account = match arguments.account {
+            Some(Hash(account)) => partial.sign_for(&account, &key).map(|()| account),
+            None => partial.sign(&key),
         };
-        partials.push(sign_line().with_context(|| format!("{path}, line {line_number}"))?);
-    }
+        match account {
+            Err(error @ SigningError::SeveralAccounts { .. }) => bail!("{error} with --for"),
+            Err(error @ (SigningError::NotASigner(_) | SigningError::NotAMember { .. })) => bail!(
+                "{error}. Members can sign only for a k-of-n account whose file was given as --key, --fee-payer or --account"
+            ),
+            account => Ok((Hash(account?), partial)),
+        }
+    })?;
     ensure!(!partials.is_empty(), "{path} has no transaction");
     partials.iter().try_for_each(|(account, partial)| {
         writeln!(

@@ -280,9 +280,15 @@ fn errors_name_missing_signatures_accounts_and_repeated_members() {
         &format!("{second} is repeated"),
     );
     let board = wallet.run_command(&format!("{create_account} {third}"));
+    let text = fs::read_to_string(wallet.0.path().join("board")).unwrap();
+    wallet.write_file("edited", &text.replace("\"threshold\": 2,", ""));
+    assert_refused(
+        &mut wallet.create_command("key address edited"),
+        "missing field `threshold`",
+    );
     let flags = "--chain-id 1 --fee 1 --nonce 0";
     let unsigned = wallet.run_command(&format!("pay --key board --to {third} --amount 5 {flags}"));
-    wallet.write_file("unsigned", &unsigned);
+    wallet.write_file("unsigned", &format!("# rent\r\n{unsigned} # May"));
     let output = wallet
         .create_command("sign --key second unsigned")
         .output()

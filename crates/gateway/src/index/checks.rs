@@ -48,11 +48,20 @@ impl Index {
         Ok(stored.is_none_or(|it| it.header == *header))
     }
 
-    /// Returns the heights up to `indexed_height` that a release without numbered writes indexed.
-    fn find_unnumbered_heights(&self, indexed_height: u64) -> RangeInclusive<u64> {
-        let results = self.stripes.iter().map(|it| it.get_highest_result());
-        let heights = results.map(|result| result.map_or(0, |it| it.height));
-        heights.min().unwrap_or(0) + 1..=indexed_height
+    /// Returns the heights that a release without numbered writes has indexed in any stripe. It
+    /// continued an index of other results, so the last of them proves nothing about the others.
+    pub(crate) fn find_unnumbered_heights(&self) -> Result<RangeInclusive<u64>, IndexError> {
+        let (mut start_height, mut end_height) = (u64::MAX, 0);
+        for stripe in &self.stripes {
+            if let Some(progress) = stripe.read_progress()? {
+                let numbered_height = stripe.get_highest_result().map_or(0, |it| it.height);
+                if numbered_height < progress.version.height {
+                    start_height = start_height.min(numbered_height + 1);
+                    end_height = end_height.max(progress.version.height);
+                }
+            }
+        }
+        Ok(start_height..=end_height)
     }
 
     /// Looks for gaps in the writes that have no number, by comparing them with the block file.
@@ -61,7 +70,7 @@ impl Index {
         indexed_height: u64,
         block_path: &Path,
     ) -> Result<(), GatewayError> {
-        let heights = self.find_unnumbered_heights(indexed_height);
+        let heights = *self.find_unnumbered_heights()?.start()..=indexed_height;
         if heights.is_empty() {
             return Ok(());
         }

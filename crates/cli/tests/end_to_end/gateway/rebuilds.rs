@@ -2,11 +2,11 @@
 
 use std::{
     fs,
-    process::Stdio,
+    process::{Command, Stdio},
     time::{Duration, Instant},
 };
 
-use kiroa_config::Cluster;
+use kiroa_config::{Cluster, PortReservation};
 use kiroa_gateway::TransactionReport;
 use kiroa_ledger::TransactionBody;
 use kiroa_types::{Block, BlockContext, encode_batch};
@@ -256,4 +256,66 @@ fn restore_from_a_missing_directory_names_the_cause() {
     let devnet = Devnet::create(&create_genesis(), "");
     let mut command = devnet.create_tool("restore --from missing --dir network");
     assert_refused(&mut command, "missing: No such file or directory");
+}
+
+/// That release compared only the lineage, so it continued an index on a cluster with other rules.
+#[tokio::test]
+#[ignore = "needs the program of the last release, which .ci/run builds"]
+async fn index_that_the_last_release_continued_after_other_results_is_refused() {
+    let old_program = std::env::var_os("KIROA_PREVIOUS_PROGRAM").unwrap();
+    let (devnet, wallets) = (Devnet::create(&create_genesis(), ""), Wallets::new(2));
+    let create_old_tool = |arguments: &str| {
+        let mut command = Command::new(&old_program);
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(&devnet.directory);
+        command
+    };
+    let in_lane = wallets.sign_with(0, 1, 0, 1000, |body| TransactionBody { lane: 3, ..body });
+    let [first, last] = [0, 1].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    let create_block = |(height, payment)| {
+        let fee_recipient = [0; 32];
+        Block::from_batches(
+            BlockContext {
+                height,
+                fee_recipient,
+            },
+            &[encode_batch(&[payment])],
+        )
+        .unwrap()
+    };
+    let blocks = Vec::from_iter((1..).zip([first, in_lane, last]).map(create_block));
+    let gateway_flags = format!(
+        "--index-dir index --blocks blocks.bin --listen {}",
+        devnet.address
+    );
+    let mut clusters = Vec::new();
+    for (name, rules, height) in [("first", "1", 2), ("second", "1,2@2", 3)] {
+        let ports = PortReservation::new(4).unwrap();
+        let base_port = ports.base_port;
+        run_successfully(&mut create_old_tool(&format!(
+            "init --dir {name} --genesis genesis.json --shards 1 --partitions 1 --rules {rules} --base-port {base_port} --set storage.is_feed_enabled=true {THREAD_FLAGS}"
+        )));
+        let mut nodes = create_old_tool(&format!("up --dir {name}"));
+        clusters.push((Process(nodes.stdout(Stdio::null()).spawn().unwrap()), ports));
+        let path = devnet.directory.path().join("blocks.bin");
+        fs::write(path, encode_block_file(&blocks[..height])).unwrap();
+        run_successfully(&mut create_old_tool(&format!(
+            "status --dir {name} --wait 120s"
+        )));
+        run_successfully(&mut create_old_tool(&format!(
+            "submit --dir {name} --blocks blocks.bin"
+        )));
+        let mut gateway = create_old_tool(&format!("gateway --dir {name} {gateway_flags}"));
+        let _gateway = Process(gateway.spawn().unwrap());
+        let deadline = Instant::now() + TIMEOUT;
+        while !(devnet.client.get_status().await).is_ok_and(|it| it.height == height as u64) {
+            assert!(Instant::now() < deadline);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    assert_refused(
+        &mut devnet.create_tool(&format!("gateway --dir second {gateway_flags}")),
+        "differs from the cluster at height 2",
+    );
 }
