@@ -19,9 +19,7 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The operator's tools
 
-- A backup with admin credentials may read a parent as a child after a leader's crash between the children's first record and `Retire`. `5b52b611` probably removed its cause.
 - `replace-host` refuses a one-host cluster with three replicas, with `replicas never share a host` (seen once).
-- A very low `--max-base-rate` sleeps for a whole piece, which can outlast the log's hold of 60 s.
 - Without a coordinator, an export waits without a limit for a replica whose load hangs, and has no `--exclude`.
 - `cluster add`, `move` and `split` seem not to check `health.port_offset` against new ports, so a small offset may stop nodes at their next start.
 - Not tried: real upgrades between protocols, migrations, systemd, host names, and S3 over TLS.
@@ -29,7 +27,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 ## After the fixes
 
 - With five replicas, one dead and SIGTERM to the other four, the only demotion goes to a live replica, so commits wait for the dead one (7 of 7 runs). The documents permit that wait, and `71430b70` has it too.
-- A join whose first validator is below the trusted height had not ended after 120 s, although the second had that height (seen once).
 - `remove_tail` needs free space, and appends to its copy at each failed start.
 - Damage to the framing of block 1 makes `find_last_height` return nothing, so the gateway of a rebuild may serve the genesis.
 - Not tried: the refusal of `kiroa replay` on a chain of rules 1, a recovery during a split or over a slow link, and slow S3 links.

@@ -164,7 +164,12 @@ impl Target {
                 .find_target(selector)
                 .and_then(|it| selector.check_target(it))
             {
-                Ok(target) => return Ok(target),
+                Ok(target) => {
+                    return Ok(Self {
+                        failed_source_count: causes.len(),
+                        ..target
+                    });
+                }
                 Err(error) => causes.push(format!("{}: {error}", source.format_name())),
             }
         }
@@ -200,6 +205,7 @@ impl<'a> Assembly<'a> {
             rooted,
             runtime: runtime_name,
             rules,
+            failed_source_count,
         } = target.clone();
         let staged =
             StagedSnapshot::open(directory.join("state"), rooted.header, runtime_name, rules)?;
@@ -231,6 +237,9 @@ impl<'a> Assembly<'a> {
                 Err(error) => assembly.refusals.push(format!("{name}: {error}")),
             }
         }
+        // A validator that is silent or below the height would fail only after its timeout.
+        let cursors = assembly.cursors.make_contiguous();
+        cursors.sort_by_key(|&(source_index, _)| source_index < failed_source_count);
         Ok(assembly)
     }
 

@@ -23,6 +23,9 @@ pub struct Target {
     pub(crate) runtime: String,
     /// The rules up to the target's height.
     pub(crate) rules: Rules,
+    /// The number of sources that have failed before one has supplied it.
+    #[serde(skip)]
+    pub(crate) failed_source_count: usize,
 }
 
 impl Target {
@@ -220,6 +223,7 @@ impl Backup {
                     rooted,
                     runtime,
                     rules,
+                    failed_source_count: 0,
                 });
             }
         }
@@ -283,6 +287,7 @@ fn find_validator_target(cluster: &ClusterReader, selector: Selector) -> Result<
         rooted,
         runtime,
         rules: rules.truncate_above(height),
+        failed_source_count: 0,
     })
 }
 

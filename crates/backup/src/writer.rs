@@ -83,6 +83,8 @@ pub struct BackupWriter {
     /// When a leader last had no block above the log's end.
     log_current_at: Option<SystemTime>,
     pending_base: Option<PendingBase>,
+    /// When the rate of a base permits its next piece.
+    next_piece_at: Instant,
     /// The running checks, by the height of their base.
     base_checks: BTreeMap<u64, BaseCheck>,
     /// The base that has passed its check since the last deletion of expired objects.
@@ -128,6 +130,7 @@ impl BackupWriter {
             polled_at: None,
             log_current_at: None,
             pending_base: None,
+            next_piece_at: Instant::now(),
             base_checks: BTreeMap::new(),
             confirmed_height: None,
             should_check_latest_base: false,
@@ -361,12 +364,17 @@ impl BackupWriter {
         })
     }
 
+    fn get_piece_delay(&self) -> Duration {
+        self.next_piece_at.saturating_duration_since(Instant::now())
+    }
+
     /// Writes the part of the base of `height` that begins at `first_prefix`.
     fn copy_part(&mut self, height: u64, first_prefix: u64) -> Result<PartName> {
         let max_rate = self.options.max_base_rate.get();
         let (mut segments, mut byte_count, mut next_prefix) = (Vec::new(), 0, Some(first_prefix));
         // The log must not wait for a part for much more than a second.
         while let Some(prefix) = next_prefix.filter(|_| byte_count < PART_BYTES.min(max_rate)) {
+            thread::sleep(self.get_piece_delay());
             let requested_at = Instant::now();
             let piece = self.cluster.fetch_segments(prefix, height)?;
             let piece_bytes: u64 = piece.iter().map(|it| it.records.len() as u64).sum();
@@ -374,7 +382,7 @@ impl BackupWriter {
             segments.extend(piece);
             byte_count += piece_bytes;
             let duration = Duration::from_secs_f64(piece_bytes as f64 / max_rate as f64);
-            thread::sleep(duration.saturating_sub(requested_at.elapsed()));
+            self.next_piece_at = requested_at + duration;
         }
         let (name, byte_count) = write_part(&self.store, height, segments)?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
@@ -387,6 +395,11 @@ impl BackupWriter {
         let Some(pending) = &self.pending_base else {
             return Ok(());
         };
+        // At a low rate, the pause after one piece could outlast the replicas' hold on their log.
+        thread::sleep(self.get_piece_delay().min(RETRY_INTERVAL));
+        if !self.get_piece_delay().is_zero() {
+            return Ok(());
+        }
         let height = pending.height;
         if let Some(first_prefix) = pending.find_next_prefix() {
             let part = self.copy_part(height, first_prefix)?;

@@ -6,10 +6,7 @@ use anyhow::{Result, ensure};
 use kiroa_backup::{Backup, ClusterReader, Location, Selector, Source};
 use kiroa_types::Hash;
 
-use super::snapshot::{NewCluster, ScheduleClaim};
-
-/// A validator that reports no schedule within this time must not delay the other sources.
-const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(5);
+use super::snapshot::NewCluster;
 
 /// Create a new validator's cluster from backups or other validators, which need not be trusted
 ///
@@ -43,19 +40,6 @@ pub(crate) struct Arguments {
     cluster: NewCluster,
 }
 
-fn list_claims(source: &Source) -> Vec<ScheduleClaim> {
-    match source {
-        Source::Backup(backup) => ScheduleClaim::list_for_backup(backup),
-        Source::Validator(cluster) => {
-            let (rules, conflicting_rules) = match cluster.query_running_config(SCHEDULE_TIMEOUT) {
-                Ok(running) => (running.config.rules, running.conflicting_rules),
-                Err(_) => (cluster.get_config().rules, None),
-            };
-            ScheduleClaim::list_for_cluster(&source.format_name(), rules, conflicting_rules)
-        }
-    }
-}
-
 pub(crate) fn run(arguments: Arguments) -> Result<()> {
     // No header hash covers the settings in a backup.
     let read_settings = || Ok(Some(Default::default()));
@@ -79,7 +63,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         }
     }
     ensure!(!sources.is_empty(), "no source can be opened");
-    import.evidence.claims = sources.iter().flat_map(list_claims).collect();
     import.evidence.is_untrusted = true;
     let selector = Selector {
         height: arguments.height,

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use kiroa_backup::{Backup, Location, Selector, Source};
 use kiroa_types::Hash;
 
-use super::snapshot::{NewCluster, ScheduleClaim};
+use super::snapshot::NewCluster;
 
 /// Create a cluster from a backup, at any height that it covers
 ///
@@ -85,7 +85,6 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
         header_hash: arguments.trusted_header_hash,
     };
     let mut import = arguments.cluster.prepare_import(directory, read_settings)?;
-    import.evidence.claims = ScheduleClaim::list_for_backup(&backup);
     import.evidence.is_untrusted = selector.header_hash.is_some();
     import.assemble_cluster(
         runtime.handle(),

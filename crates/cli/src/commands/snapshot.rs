@@ -12,9 +12,7 @@ use anyhow::Result;
 use kiroa_harness::create_progress_bar;
 use kiroa_storage::Progress;
 
-pub(super) use self::{
-    new_cluster::NewCluster, schedule::ScheduleClaim, settings::ClusterSettings, summary::Summary,
-};
+pub(super) use self::{new_cluster::NewCluster, settings::ClusterSettings, summary::Summary};
 
 /// Export the state to a file, or create a cluster from one
 ///

@@ -502,6 +502,21 @@ fn backup_never_asks_a_parent_for_the_blocks_of_a_child() {
 }
 
 #[test]
+fn log_continues_while_a_base_waits_for_its_rate() {
+    let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+    let location = get_location(&fixture);
+    let mut command = create_backup_command(&fixture, "--log-interval 50ms --max-base-rate 1");
+    let _backup = Process(command.spawn().unwrap());
+    wait_until("the base has a part", || {
+        !list_files(&location.join("segments")).is_empty()
+    });
+    fixture.submit_prefix(1);
+    wait_until("the log has the block", || {
+        location.join("log/000000000000-000000000001").exists()
+    });
+}
+
+#[test]
 fn base_is_completed_without_a_coordinator() {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2");
     back_up_prefix(&fixture, 2, "");

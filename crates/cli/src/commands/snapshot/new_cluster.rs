@@ -136,13 +136,24 @@ fn stage_partitions(
 
 impl Import<'_> {
     /// Selects the schedule of a chain of `runtime` that `state_rules` have brought to `height`.
-    fn select_rules(&mut self, runtime: &str, state_rules: &Rules, height: u64) -> Result<()> {
+    fn select_claim(
+        &self,
+        runtime: &str,
+        state_rules: &Rules,
+        height: u64,
+    ) -> Result<Option<ScheduleClaim>> {
         // The nodes of another runtime compare the rules at their first start.
-        if runtime == Ledger.name() {
-            self.spec.rules = self.evidence.select_rules(state_rules, height)?;
-            self.evidence.stated_rules = Some(self.spec.rules.clone());
+        (runtime == Ledger.name())
+            .then(|| self.evidence.select_claim(state_rules, height))
+            .transpose()
+    }
+
+    fn add_claims(&mut self, sources: &[Source]) {
+        if self.evidence.stated_rules.is_none() {
+            self.evidence
+                .claims
+                .extend(sources.iter().flat_map(ScheduleClaim::list_for_source));
         }
-        Ok(())
     }
 
     /// Writes the cluster with each state node's part of `snapshot` in its data directory.
@@ -208,7 +219,16 @@ impl Import<'_> {
             self.evidence.claims.push(claim);
             Rules::default()
         });
-        self.select_rules(&runtime, &state_rules, summary.height)?;
+        if let Some(ScheduleClaim { source, rules, .. }) =
+            self.select_claim(&runtime, &state_rules, summary.height)?
+        {
+            if self.evidence.stated_rules.is_none() {
+                eprintln!(
+                    "using rules {rules}, as in {source}; a change that the chain has scheduled since needs --rules"
+                );
+            }
+            self.spec.rules = rules;
+        }
         self.spec.runtime = runtime;
         self.write_cluster(&snapshot, report_progress)?;
         summary.runtime = Some(self.spec.runtime);
@@ -216,7 +236,8 @@ impl Import<'_> {
     }
 
     /// Fetches the state that `selector` names from `sources`, creates the cluster from it, and
-    /// prints the result.
+    /// prints the result. It asks the sources for the schedule, once they have supplied the
+    /// header and again after the records, because one may answer only then, or get a new schedule.
     pub(crate) fn assemble_cluster(
         mut self,
         runtime: &Handle,
@@ -226,8 +247,9 @@ impl Import<'_> {
     ) -> Result<()> {
         let (directory, path) = (self.directory, self.directory.join(ASSEMBLY_DIRECTORY));
         let target = Target::find(runtime, sources, selector, &path)?;
-        // A refusal must precede the download.
-        self.select_rules(
+        self.add_claims(sources);
+        // A refusal should precede the download.
+        self.select_claim(
             target.get_runtime(),
             target.get_rules(),
             target.get_height(),
@@ -244,6 +266,7 @@ impl Import<'_> {
                 .with_context(|| {
                     format!("{} keeps what has arrived for another run", path.display())
                 })?;
+            self.add_claims(sources);
             let opened = OpenedSnapshot {
                 trusted_header: snapshot.get_header(),
                 summary: Summary::from_snapshot(&snapshot),

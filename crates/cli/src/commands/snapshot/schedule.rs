@@ -3,23 +3,26 @@
 //! No header hash covers a change that is scheduled above the state's height, and a cluster without
 //! it acknowledges other roots. So nothing is assumed: every available statement must agree.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use kiroa_backup::Backup;
+use kiroa_backup::{Backup, Source};
 use kiroa_ledger::Ledger;
 use kiroa_types::Rules;
 
 use super::ClusterSettings;
+
+/// A validator that reports no schedule within this time must not delay the other sources.
+const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 const ADVICE: &str = "pass the chain's schedule as --rules, such as 1 or 1,2@HEIGHT; `kiroa status --json` of a validator that you trust lists it under `versions`";
 
 /// What one source says about the chain's schedule.
 #[derive(Clone, Debug)]
 pub(crate) struct ScheduleClaim {
-    source: String,
-    rules: Rules,
-    /// The last height that it covers; `None` for a whole schedule.
+    pub(super) source: String,
+    pub(super) rules: Rules,
+    /// The last height that it covers; `None` for a whole schedule. Only such a claim can be selected.
     last_height: Option<u64>,
 }
 
@@ -33,8 +36,25 @@ impl ScheduleClaim {
         }
     }
 
+    /// Lists what `source` says now.
+    pub(super) fn list_for_source(source: &Source) -> Vec<Self> {
+        let (cluster, name) = match source {
+            Source::Backup(backup) => return Self::list_for_backup(backup),
+            Source::Validator(cluster) => (cluster, source.format_name()),
+        };
+        match cluster.query_running_config(VALIDATOR_TIMEOUT) {
+            Ok(it) => Self::list_for_cluster(&name, it.config.rules, it.conflicting_rules),
+            // A bundle may be of any age, so it can only contradict other claims.
+            Err(_) => vec![Self {
+                source: format!("{name}, whose validator does not answer,"),
+                rules: cluster.get_config().rules,
+                last_height: Some(u64::MAX),
+            }],
+        }
+    }
+
     /// Lists the claims of `source`, which has read `rules`, and `conflicting_rules` from a node.
-    pub(crate) fn list_for_cluster(
+    pub(super) fn list_for_cluster(
         source: &str,
         rules: Rules,
         conflicting_rules: Option<Rules>,
@@ -50,7 +70,7 @@ impl ScheduleClaim {
 
     /// Lists the claims of the head and the last log object of `backup`. A base may be much older
     /// than the schedule, so its settings have none.
-    pub(crate) fn list_for_backup(backup: &Backup) -> Vec<Self> {
+    fn list_for_backup(backup: &Backup) -> Vec<Self> {
         let (location, text) = (backup.get_location(), backup.get_head_settings());
         let settings = text.and_then(|it| serde_json::from_str::<ClusterSettings>(it).ok());
         let claims = settings.map(|it| it.list_claims(format!("{location}/head")));
@@ -71,7 +91,7 @@ impl ScheduleClaim {
 impl fmt::Display for ScheduleClaim {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} has rules {}", self.source, self.rules)?;
-        self.last_height
+        (self.last_height.filter(|&height| height < u64::MAX))
             .map_or(Ok(()), |height| write!(formatter, " up to height {height}"))
     }
 }
@@ -87,15 +107,16 @@ pub(crate) struct ScheduleEvidence {
 }
 
 impl ScheduleEvidence {
-    /// Returns the schedule that continues a state which `state_rules` have brought to `height`.
-    pub(super) fn select_rules(&self, state_rules: &Rules, height: u64) -> Result<Rules> {
+    /// Returns the claim whose schedule continues a state which `state_rules` have brought to `height`.
+    pub(super) fn select_claim(&self, state_rules: &Rules, height: u64) -> Result<ScheduleClaim> {
         let check_state = |rules: &Rules| {
             rules.check_against(state_rules, height).context(
                 "pass the chain's schedule as --rules, or import the snapshot with a program that has the chain's rules",
             )
         };
         if let Some(rules) = &self.stated_rules {
-            return check_state(rules).map(|()| rules.clone());
+            return check_state(rules)
+                .map(|()| ScheduleClaim::from_schedule("the command line", rules.clone()));
         }
         // The state refutes the others.
         let claims = self.claims.iter();
@@ -115,11 +136,7 @@ impl ScheduleEvidence {
             "{selected}, which the trusted header hash of height {height} does not cover; {ADVICE}"
         );
         Ledger::from_rules(rules).with_context(|| format!("{selected}; {ADVICE}"))?;
-        eprintln!(
-            "using rules {rules}, as in {}; a change that the chain has scheduled since needs --rules",
-            selected.source
-        );
-        Ok(rules.clone())
+        Ok((*selected).clone())
     }
 }
 
@@ -142,8 +159,8 @@ mod tests {
             claims: claims.iter().map(parse_claim).collect(),
             is_untrusted,
         };
-        match evidence.select_rules(&state_rules.parse().unwrap(), 10) {
-            Ok(rules) => Some(rules.to_string()),
+        match evidence.select_claim(&state_rules.parse().unwrap(), 10) {
+            Ok(claim) => Some(claim.rules.to_string()),
             Err(error) => {
                 assert!(format!("{error:#}").contains("--rules"), "{error:#}");
                 None

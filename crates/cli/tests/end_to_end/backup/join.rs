@@ -164,6 +164,19 @@ fn killed_join_resumes_without_the_pieces_that_it_has() {
 }
 
 #[test]
+fn join_does_not_wait_for_a_validator_that_is_below_the_trusted_height() {
+    let fixtures = [2, 4].map(|height| {
+        let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+        fixture.submit_prefix(height);
+        fixture
+    });
+    let sources = (fixtures.each_ref()).map(|it| ("--validator", it.cluster.directory.as_path()));
+    let mut command = create_join_command(&get_header_hash(&fixtures[1]), &sources);
+    command.args(["--timeout", "1h"]);
+    assert_creates_height(command, 4);
+}
+
+#[test]
 fn repeated_restore_brings_the_fetched_ranges_to_the_new_latest_height() {
     let fixture = Fixture::start(
         "dense",

@@ -140,6 +140,58 @@ fn backup_export_and_join_learn_the_schedule_that_their_bundle_lacks() {
 }
 
 #[test]
+fn join_takes_no_schedule_from_the_bundle_of_a_silent_validator() {
+    let mut fixture = Fixture::start("dense", LAYOUT);
+    let bundle = fixture.directory.path().join("stale");
+    let current_bundle = add_backup_client(&fixture);
+    run_successfully(
+        Command::new("cp")
+            .arg("-a")
+            .args([&current_bundle, &bundle]),
+    );
+    fixture.submit_prefix(2);
+    let mut backup = create_command("backup --once --dir");
+    run_successfully(backup.arg(&bundle).arg("--to").arg(get_location(&fixture)));
+    let hash = fixture.get_status()["header_hash"].clone();
+    schedule_rules(&fixture);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let (location, directory) = (get_location(&fixture), fixture.directory.path().join("new"));
+    let create_join = || {
+        let mut command = create_command("join --timeout 120s --trusted-header-hash");
+        command
+            .arg(hash.as_str().unwrap())
+            .arg("--dir")
+            .arg(&directory);
+        command
+            .arg("--validator")
+            .arg(&bundle)
+            .arg("--backup")
+            .arg(&location);
+        command
+    };
+    // The backup supplies only the header, and no claim.
+    corrupt_file(&location.join("head"));
+    assert_refused(
+        &mut create_join(),
+        "whose validator does not answer, has rules 1",
+    );
+
+    // The backup has the outdated schedule, and the validator returns to supply the records.
+    corrupt_file(&location.join("head"));
+    corrupt_file(&list_files(&location.join("segments"))[0]);
+    std::thread::scope(|scope| {
+        let join = scope.spawn(|| assert_refused(&mut create_join(), "stale has rules 1,2@9"));
+        wait_until("the download has begun", || {
+            directory.join("state.partial").exists() || join.is_finished()
+        });
+        fixture
+            .supervisor
+            .start_nodes(fixture.cluster.config.list_nodes())
+            .unwrap();
+    });
+}
+
+#[test]
 fn backup_and_export_store_the_published_schedule_before_the_nodes_restart() {
     let fixture = Fixture::start("dense", &format!("{LAYOUT} --rules {SCHEDULE}"));
     let stale_bundle = fixture.directory.path().join("stale");
