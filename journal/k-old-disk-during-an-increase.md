@@ -65,4 +65,18 @@ Stateright model has no target, so it is unchanged.
 - Under protocol 6, if the old voters restart during an increase before any leader has recorded the latest revision, they also await a replica that has already left. Cancelling the increase ends that.
 - `removals` now also appears after a move.
 
-**What remains** is inherent. The first election after a recovery cannot await the lost replicas, so a copy of the installed disk passes for the survivor until `wait` has raised `min_tolerance`. A running shard, coordinator or client that knows a later height refuses it.
+## A copy from before the first election
+
+The first election after a recovery cannot await the lost replicas, so a copy of the installed disk passes for the survivor until `wait` has raised `min_tolerance`. This was called inherent, but the coordinators' disks can refute it.
+
+**Cause.** A coordinator stores [the first commit](n-unused-marker-restarts-history.md) of each history. After a recovery that was a block which the installed disk holds, so it proved nothing.
+
+**Fix.** In a recovered history, the stored commit must be above the `required_height` of the records, which is at least the installed height. A coordinator replaces a lower one at the next commit.
+
+**Rejected.** Storing the installed height in `cluster.toml` needs a new key, which programs of `71430b70` refuse.
+
+**Test.** `p3_copy_from_before_the_first_election_is_refused_after_every_node_has_restarted`.
+
+**Cost.** In a recovered history, one small write after each election or change of the voters. Only a process's first write delays a result.
+
+**What remains** is inherent, as for an unused marker: if all nodes restart and no coordinator with that record answers, every running node is as at the first election.

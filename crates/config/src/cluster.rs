@@ -311,7 +311,7 @@ impl ClusterConfig {
     }
 
     /// Returns `None` in the first history, whose id is the cluster id and is not written again.
-    pub(crate) fn get_recovered_history_id(&self) -> Option<HistoryId> {
+    pub fn get_recovered_history_id(&self) -> Option<HistoryId> {
         Some(self.history_id).filter(|id| id.0 != self.cluster_id)
     }
 

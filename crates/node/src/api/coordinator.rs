@@ -71,7 +71,7 @@ impl Role for Coordinator {
             loop {
                 let answer = service.run_query(api::Request::GetStatus).await;
                 if let Ok(Ok(api::Response::Status(status))) = &answer {
-                    (service.driver.resources.first_commit).start_write(status.committed.version);
+                    (service.driver.resources.first_commit).observe_status(status);
                 }
                 let cause = match answer {
                     Ok(Ok(api::Response::Status(status))) => status.problem,

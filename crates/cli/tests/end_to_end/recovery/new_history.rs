@@ -235,6 +235,43 @@ fn p3_copy_of_a_sole_survivor_cannot_elect_before_the_change_is_complete() {
 }
 
 #[test]
+fn p3_copy_from_before_the_first_election_is_refused_after_every_node_has_restarted() {
+    let ([survivor, lost_nodes @ ..], coordinator) = (REPLICAS, NodeId::Coordinator(0));
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    fixture.wait_for_logged_header(survivor, 4);
+    let coordinators = fixture
+        .list_nodes()
+        .into_iter()
+        .filter(|it| matches!(it, NodeId::Coordinator(_)));
+    let coordinators = Vec::from_iter(coordinators);
+    fixture
+        .supervisor
+        .kill_nodes(coordinators.iter().copied().chain(lost_nodes))
+        .unwrap();
+    fixture.recover_cluster("");
+    let copy = fixture.stop_and_read_files(survivor);
+    fixture
+        .supervisor
+        .start_nodes(coordinators.into_iter().chain([survivor]))
+        .unwrap();
+    fixture.submit_prefix(6);
+    let has_record = || {
+        let cluster = kiroa_config::Cluster::open(&fixture.cluster.directory).unwrap();
+        cluster
+            .read_first_commit(coordinator)
+            .unwrap()
+            .is_some_and(|it| it.height > 4)
+    };
+    wait_until("the coordinator has recorded a later block", has_record);
+
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.stop_and_replace_files(survivor, &copy);
+    fixture.restart_without_nodes(&lost_nodes);
+    fixture.wait_for_refusal("state-0-0 is at height 4, but height");
+}
+
+#[test]
 fn restarted_sole_survivor_continues_after_a_decrease_or_another_recovery() {
     for command in ["cluster set-replicas 1", "recover --yes"] {
         let mut fixture = recover_with_sole_survivor();
