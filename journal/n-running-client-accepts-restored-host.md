@@ -10,4 +10,12 @@
   - Naming the cached epoch: the restored host can elect the same one again.
 - **Tests.** `p3_client_that_has_cached_the_leader_refuses_it_after_the_restore_of_its_host`, and `test_client_refuses_a_leader_from_before_an_increase_of_the_tolerance` with a cached leader.
 - **Cost.** One header. While a client has the last revision of an increase and the coordinator does not, each call also takes a status query.
-- **What remains.** A restored host that runs `71430b70` ignores the header, so only the polls check it.
+
+## A restored host that runs `71430b70`
+
+- **Cause.** It ignores the header, so only the polls checked it. A whole host is restored with its program, so that is the likely case.
+- **Fix.** A coordinator that has checked the header repeats it in the response. After a response without it, a client whose `min_tolerance` is above 0 polls that coordinator, and uses the response only if it leads with current records.
+  A stream belongs to one process, so it needs one poll.
+- **Rejected.** Sending the polled height as the acknowledged one misses a copy of exactly that height. A request that `71430b70` refuses would end the rolling upgrade.
+- **Tests.** `p3_client_refuses_a_cached_leader_of_the_last_release_from_before_an_increase`, and the Python test above with that release.
+- **Cost.** With replicas and a leader of `71430b70`, each unary call takes one more round trip. The restored host may still commit the block that the client refuses.

@@ -1,5 +1,6 @@
 """Clients across a recovery, which starts another history."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -238,11 +239,16 @@ def test_running_client_fails_once_it_has_the_bundle_of_another_cluster(
         assert_other_history(next, feed)
 
 
-@pytest.mark.parametrize("is_leader_cached", [False, True])
+@pytest.mark.parametrize(
+    ("is_leader_cached", "is_last_release"), [(False, False), (True, False), (True, True)]
+)
 def test_client_refuses_a_leader_from_before_an_increase_of_the_tolerance(
-    start_cluster, dense, is_leader_cached
+    start_cluster, dense, monkeypatch, is_leader_cached, is_last_release
 ):
     """Only the copy gets the increase, so the nodes are like those of a restored host."""
+    if is_last_release:
+        program = os.environ.get("KIROA_PREVIOUS_PROGRAM")
+        monkeypatch.setattr("support.PROGRAM", program or pytest.skip("set KIROA_PREVIOUS_PROGRAM"))
     cluster = start_cluster(layout="--shards 1 --partitions 1 --replicas 1")
     bundle = cluster.copy_client_directory("bundle")
     path, new_path = bundle / "cluster.toml", bundle / "new.toml"

@@ -3,7 +3,8 @@
 use kiroa_protocol::api::{ApiError, ClusterStatus};
 use tonic::{codegen::http::HeaderMap, metadata::AsciiMetadataValue};
 
-/// The request header that holds a [`ToleranceBound`] as `REVISION/MIN_TOLERANCE`.
+/// The request header that holds a [`ToleranceBound`] as `REVISION/MIN_TOLERANCE`. A coordinator that
+/// has checked it repeats it in the response.
 pub const TOLERANCE_HEADER: &str = "kiroa-min-tolerance";
 
 /// The `min_tolerance` of one revision of `cluster.toml`. It rises only after every record has that

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, future::pending, sync::atomic::Ordering, time::Duration};
 
-use futures::{StreamExt, future::select_all, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, future::select_all, stream::FuturesUnordered};
 use kiroa_api::{
-    MAX_MESSAGE_BYTES,
+    MAX_MESSAGE_BYTES, TOLERANCE_HEADER,
     proto::{self, coordinator_client::CoordinatorClient},
 };
 use kiroa_config::RELOAD_INTERVAL;
@@ -87,6 +87,24 @@ impl Client {
     fn check_records(&self, status: ClusterStatus) -> Result<ClusterStatus, ClientError> {
         self.get_tolerance_bound().check_records(&status)?;
         Ok(status)
+    }
+
+    /// Returns the `response` of `leader`, unless it comes from such a host. The channel may have
+    /// reconnected since the last poll, so only a later one shows that (P3).
+    pub(crate) async fn check_response<T>(
+        &self,
+        leader: Leader,
+        response: Response<T>,
+    ) -> Result<T, Status> {
+        let bound = self.get_tolerance_bound();
+        if bound.min_tolerance > 0 && !response.metadata().contains_key(TOLERANCE_HEADER) {
+            match self.poll_status(leader.index, Connection::Control).await {
+                Ok(status) if status.is_active => bound.check_records(&status),
+                _ => Err(ApiError::NotActive),
+            }
+            .map_err(kiroa_api::encode_status)?;
+        }
+        Ok(response.into_inner())
     }
 
     /// Polls coordinator `index` once and updates `lost`. If it is a standby whose leader is lost,
@@ -342,9 +360,10 @@ impl Client {
             let mut backoff = Backoff::new(rand::random());
             loop {
                 let leader = self.find_leader().await?;
+                let response = call(leader, self.connect_coordinator(leader.index, connection)?);
                 let cause = tokio::select! {
-                    response = call(leader, self.connect_coordinator(leader.index, connection)?) => match response {
-                        Ok(response) => return Ok((leader, response.into_inner())),
+                    response = response.and_then(|it| self.check_response(leader, it)) => match response {
+                        Ok(response) => return Ok((leader, response)),
                         Err(status) => leader.convert_status(&status),
                     },
                     cause = self.wait_for_successor(leader) => cause,

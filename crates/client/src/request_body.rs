@@ -4,7 +4,7 @@
 //! 3.5 MB (journal/client.md). This module supplies the request body instead.
 
 use bytes::{BufMut, Bytes};
-use futures::{Stream, StreamExt, TryFutureExt, stream};
+use futures::{Stream, StreamExt, future::BoxFuture, stream};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use kiroa_api::{
@@ -93,16 +93,15 @@ pub(crate) async fn upload_run(
     shard.upload_run(proto::UploadRunRequest::default()).await
 }
 
-/// Sends `requests` over `channel` and yields the results.
+/// Sends `requests` over `channel`, and returns the stream of the results.
 pub(crate) fn open_submit_stream(
     channel: HistoryChannel,
     requests: impl Stream<Item = proto::SubmitRequest> + Send + 'static,
-) -> impl Stream<Item = Result<proto::BlockResult, Status>> {
+) -> BoxFuture<'static, Result<Response<tonic::Streaming<proto::BlockResult>>, Status>> {
     let mut coordinator =
         CoordinatorClient::new(replace_body(channel, requests.map(encode_request)));
     let request = ReceiptsEncoding::create_lz4_request(stream::empty());
-    let call = async move { coordinator.submit_blocks(request).await };
-    call.map_ok(Response::into_inner).try_flatten_stream()
+    Box::pin(async move { coordinator.submit_blocks(request).await })
 }
 
 #[cfg(test)]

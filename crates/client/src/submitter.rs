@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, pin::pin};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use kiroa_api::proto;
 use kiroa_protocol::api::{ApiError, BlockResult};
 use kiroa_types::{Block, Hash, NodeId, limits::MAX_LIVE_SESSIONS};
@@ -332,7 +332,9 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
         let (requests, mut receiver) = mpsc::unbounded_channel();
         self.send_blocks(0, &requests);
         let request_stream = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let mut responses = pin!(open_submit_stream(channel, request_stream));
+        let call = open_submit_stream(channel, request_stream);
+        let call = async { client.check_response(leader, call.await?).await };
+        let mut responses = pin!(call.try_flatten_stream());
         let mut successor = None;
         while self.is_input_open || !self.pending.is_empty() {
             let pending_count = self.pending.len();

@@ -334,6 +334,9 @@ class ClusterDirectory:
         if self.has_other_history():
             raise report_other_history(self.history_id, self._directory_history_id)
 
+    def get_min_tolerance(self) -> int:
+        return self._get_revision().min_tolerance
+
     def find_outdated_record(self, status: proto.ClusterStatus) -> ApiError | None:
         """Returns an error if a record of a leader precedes a complete increase of the tolerance.
 

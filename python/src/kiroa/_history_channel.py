@@ -6,6 +6,9 @@ from typing import Any, Self
 
 import grpc
 
+TOLERANCE_HEADER = "kiroa-min-tolerance"
+"""A coordinator that has checked this request header repeats it in the response."""
+
 # Those that follow the request in each of gRPC's calling conventions.
 _CALL_PARAMETERS = ("timeout", "metadata", "credentials", "wait_for_ready", "compression")
 
@@ -42,7 +45,7 @@ class HistoryChannel(grpc.Channel):
             options["metadata"] = (
                 *(options.get("metadata") or ()),
                 ("kiroa-history-id", self._history_id),
-                ("kiroa-min-tolerance", self._format_tolerance_bound()),
+                (TOLERANCE_HEADER, self._format_tolerance_bound()),
             )
             return getattr(multi_callable, convention)(*arguments[:1], **options)
 

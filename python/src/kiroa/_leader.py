@@ -9,7 +9,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar, cast
+from weakref import WeakSet
 
 import grpc
 
@@ -23,6 +24,7 @@ from kiroa._errors import (
     KiroaError,
     is_other_history,
 )
+from kiroa._history_channel import TOLERANCE_HEADER
 from kiroa.v1 import kiroa_pb2 as proto
 from kiroa.v1.kiroa_pb2_grpc import CoordinatorStub
 
@@ -45,6 +47,10 @@ Response = TypeVar("Response")
 
 class Cancellable(Protocol):
     def cancel(self) -> Any: ...
+
+
+class _Call(Cancellable, Protocol):
+    def initial_metadata(self) -> Any: ...
 
 
 @dataclass(frozen=True, eq=False)
@@ -113,6 +119,8 @@ class LeaderTracker:
         # When the last answered poll of each coordinator began.
         self._last_poll_times: dict[str, float] = {}
         self._calls: dict[Cancellable, _PendingCall] = {}
+        # The calls whose leader has passed `_check_response`.
+        self._checked_calls: WeakSet[Cancellable] = WeakSet()
         # Since when the polls of the leader have failed or shown it inactive.
         self._inactive_since = math.inf
         self._background_call: tuple[Leader, Cancellable] | None = None
@@ -371,6 +379,25 @@ class LeaderTracker:
             with self._condition:
                 counts[channel] -= 1
 
+    def _check_response(self, leader: Leader, call: Cancellable) -> None:
+        """Refuses the answer of a restored host whose release ignores `kiroa-min-tolerance`.
+
+        The channel may have reconnected since the last poll, so only a later one shows that.
+        """
+        if call in self._checked_calls or not self._cluster.get_min_tolerance():
+            return
+        if TOLERANCE_HEADER not in dict(cast(_Call, call).initial_metadata() or ()):
+            try:
+                request = proto.GetStatusRequest()
+                status = leader.control_stub.GetStatus(request, timeout=_POLL_TIMEOUT_SECONDS)
+            except ValueError:
+                raise RetryableError from None  # The channel is closed.
+            if not status.is_active:
+                raise self.handle_failure(leader, ApiError.from_message(status.problem))
+            if refusal := self._cluster.find_outdated_record(status):
+                raise self.handle_failure(leader, refusal)
+        self._checked_calls.add(call)
+
     @contextmanager
     def watch_call(
         self, leader: Leader, call: Cancellable, deadline: float, is_awaiting_commit: bool = False
@@ -381,6 +408,7 @@ class LeaderTracker:
             self._calls[call] = _PendingCall(leader, deadline, is_awaiting_commit)
         try:
             yield
+            self._check_response(leader, call)
             if self._is_outdated(leader):
                 raise RetryableError
         except grpc.FutureCancelledError:

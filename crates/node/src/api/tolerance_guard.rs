@@ -6,7 +6,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use kiroa_api::{ToleranceBound, encode_status};
+use kiroa_api::{TOLERANCE_HEADER, ToleranceBound, encode_status};
 use kiroa_coordinator::Coordinator;
 use kiroa_protocol::api::{self, ApiError};
 use tonic::{Status, codegen::http::request::Parts};
@@ -44,7 +44,15 @@ pub(super) async fn guard_request(
 ) -> Response {
     let (parts, body) = request.into_parts();
     match check_request(&service, &parts).await {
-        Ok(()) => next.run(Request::from_parts(parts, body)).await,
+        Ok(()) => {
+            // A client checks the leader itself after a response without the header.
+            let bound = parts.headers.get(TOLERANCE_HEADER).cloned();
+            let mut response = next.run(Request::from_parts(parts, body)).await;
+            if let Some(bound) = bound {
+                response.headers_mut().insert(TOLERANCE_HEADER, bound);
+            }
+            response
+        }
         Err(status) => status.into_http(),
     }
 }

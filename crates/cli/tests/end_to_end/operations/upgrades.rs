@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use kiroa_client::{Client, ClientOptions};
 use kiroa_config::{Cluster, ClusterEditor};
 use kiroa_node::{STARTUP_EXIT_CODE, Supervisor, SupervisorOptions};
 use kiroa_types::{Block, BlockReader, NodeId, PROTOCOL_VERSION};
@@ -184,14 +185,71 @@ fn last_release_upgrades_one_host_at_a_time_and_each_host_can_go_back() {
     );
 }
 
-#[test]
-#[ignore = "needs the program of the last release, which .ci/run builds"]
-fn restore_needs_the_schedule_if_an_outdated_bundle_contradicts_a_node_of_the_last_release() {
+/// Creates a cluster with one replica whose nodes will run the last release.
+fn create_released_cluster(arguments: &str) -> Fixture {
     let (old_program, vector) = (get_program("KIROA_PREVIOUS_PROGRAM"), Vector::load("dense"));
     let mut init = Command::new(&old_program);
     (init.args(["init", "--genesis"])).arg(vector.directory.join("genesis.json"));
-    let mut fixture =
-        Fixture::create_with_command(vector, init, "--shards 1 --partitions 1 --rules 1,2@12");
+    let layout = format!("--shards 1 --partitions 1 --coordinators 1 {arguments}");
+    let mut fixture = Fixture::create_with_command(vector, init, &layout);
+    let supervisor = create_supervisor(&fixture, &old_program, &fixture.cluster.directory);
+    fixture.supervisor = supervisor.with_process_groups();
+    fixture
+}
+
+/// Only the bundle gets the increase, so the nodes are like those of a restored host.
+#[test]
+#[ignore = "needs the program of the last release, which .ci/run builds"]
+fn p3_client_refuses_a_cached_leader_of_the_last_release_from_before_an_increase() {
+    let mut fixture = create_released_cluster("");
+    fixture.start_all_nodes();
+    let (bundle, runtime) = (
+        copy_directory(&fixture, "bundle"),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    let options = ClientOptions {
+        timeout: Duration::from_secs(1),
+        ..ClientOptions::default()
+    };
+    let clients = [(); 2].map(|()| Client::open(&bundle, options).unwrap());
+    for client in &clients {
+        wait_until("the client has found the leader", || {
+            runtime.block_on(client.wait_until_ready()).is_ok()
+        });
+    }
+    run_successfully(&mut create_program_command(
+        PROGRAM.as_ref(),
+        "cluster set-replicas 3",
+        &bundle,
+    ));
+    let mut config = Cluster::open(&bundle).unwrap().config;
+    (config.revision, config.min_tolerance) = (config.revision + 1, 1);
+    fs::write(bundle.join("new.toml"), config.to_toml()).unwrap();
+    fs::rename(bundle.join("new.toml"), bundle.join("cluster.toml")).unwrap();
+    wait_until("the clients have the increase", || {
+        clients.iter().all(|it| it.get_config().min_tolerance == 1)
+    });
+
+    wait_until("the clients name the cause", || {
+        let errors = [
+            runtime
+                .block_on(clients[0].get_result(0))
+                .expect_err("the restored host has answered"),
+            runtime
+                .block_on(clients[1].commit_block(fixture.vector.blocks[0].clone()))
+                .expect_err("the restored host has acknowledged a block"),
+        ];
+        errors
+            .iter()
+            .all(|it| it.to_string().contains("restore of a whole host"))
+    });
+}
+
+#[test]
+#[ignore = "needs the program of the last release, which .ci/run builds"]
+fn restore_needs_the_schedule_if_an_outdated_bundle_contradicts_a_node_of_the_last_release() {
+    let mut fixture = create_released_cluster("--rules 1,2@12");
+    let old_program = get_program("KIROA_PREVIOUS_PROGRAM");
     let (directory, bundle) = (
         fixture.cluster.directory.clone(),
         copy_directory(&fixture, "stale"),
@@ -207,8 +265,6 @@ fn restore_needs_the_schedule_if_an_outdated_bundle_contradicts_a_node_of_the_la
         "cluster update",
         &directory,
     ));
-    fixture.supervisor =
-        create_supervisor(&fixture, &old_program, &directory).with_process_groups();
     fixture.start_all_nodes();
 
     let build_command = |arguments: &str| {
