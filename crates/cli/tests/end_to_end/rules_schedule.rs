@@ -132,6 +132,25 @@ fn nodes_pass_the_height_of_an_unsupported_schedule() {
     submit_through(&fixture, 8);
 }
 
+/// The replica cannot tell a late file from a right one that its earlier process has ignored.
+#[test]
+fn replica_that_restarts_with_a_late_schedule_exits_until_the_file_is_corrected() {
+    let mut fixture = start_cluster("--shards 1 --partitions 1");
+    let replica = fixture.cluster.config.list_state_nodes()[0];
+    submit_through(&fixture, 5);
+    write_rules(&fixture, "1,2@5");
+    fixture.supervisor.kill_node(replica).unwrap();
+    let mut command = fixture.create_command(&format!("node --name {replica}"));
+    let output = assert_refused(
+        &mut command,
+        "heights 5 to 5 were executed under rules version 1",
+    );
+    assert_eq!(output.status.code(), Some(78));
+    write_rules(&fixture, "1");
+    fixture.supervisor.start_node(replica).unwrap();
+    submit_through(&fixture, 8);
+}
+
 #[test]
 fn shard_with_other_rules_for_a_committed_height_exits() {
     let mut fixture = start_cluster("--shards 2 --partitions 1");

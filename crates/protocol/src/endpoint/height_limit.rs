@@ -15,6 +15,8 @@ pub(super) struct HeightLimit {
     last_height: u64,
     /// The first height that the node must not reach.
     limit: Option<(u64, StopCause)>,
+    /// The cause of the last limit, if that was refused. Other nodes may have got it in time.
+    refused_cause: Option<StopCause>,
 }
 
 /// Returns the committed height and the highest block that `message` names.
@@ -44,19 +46,22 @@ impl HeightLimit {
     /// at that height: a replica that has logged it cannot start with other rules for it.
     pub(super) fn set_limit(&mut self, limit: Option<(u64, StopCause)>) -> bool {
         let is_valid = (limit.as_ref()).is_none_or(|&(height, _)| height > self.last_height);
-        if is_valid {
-            self.limit = limit;
+        match is_valid {
+            true => (self.limit, self.refused_cause) = (limit, None),
+            false => self.refused_cause = limit.map(|(_, cause)| cause),
         }
         is_valid
     }
 
     /// Returns the limit's cause in place of the machine's `cause`, if that is [`ForeignRules`]. A
-    /// replica that was cut off may first learn from a peer that the chain has passed the limit.
+    /// replica that was cut off may first learn from a peer that the chain has passed the limit, and
+    /// the chain may follow a limit that this node has refused.
     pub(super) fn select_stop_cause(&mut self, cause: StopCause) -> StopCause {
         let first: &(dyn Error + 'static) = &*cause;
         let mut causes = std::iter::successors(Some(first), |&it| it.source());
         let has_foreign_rules = causes.any(|it| it.is::<ForeignRules>());
-        (self.limit.take_if(|_| has_foreign_rules)).map_or(cause, |(_, cause)| cause)
+        let limit_cause = (self.refused_cause.take()).or(self.limit.take().map(|(_, cause)| cause));
+        limit_cause.filter(|_| has_foreign_rules).unwrap_or(cause)
     }
 
     /// Returns the cause of the stop if `message` names a block at the limit, or if that block is
@@ -137,6 +142,23 @@ mod tests {
         assert!(!limit.set_limit(Some((11, "cause".into()))));
         assert!(!observe_commit(limit, 10));
         assert!(limit.set_limit(Some((12, "cause".into()))));
+    }
+
+    #[test]
+    fn refused_limit_restarts_the_node_once_the_chain_commits_under_other_rules() {
+        let limit = &mut HeightLimit::default();
+        assert!(!observe_commit(limit, 11));
+        assert!(!limit.set_limit(Some((11, "restart".into()))));
+        let claim = RulesClaim {
+            rules: &"1,2@11".parse().unwrap(),
+            committed_height: 11,
+            last_height: 11,
+        };
+        let mut fence = crate::RulesFence::new(Default::default());
+        let error = fence
+            .admit_claim(kiroa_types::NodeId::Coordinator(0), claim)
+            .unwrap_err();
+        assert_eq!(limit.select_stop_cause(error.into()).to_string(), "restart");
     }
 
     #[test]
