@@ -22,6 +22,9 @@ A client gets the final `divergence` only once a majority of one partition has s
 committed a different *block* is another matter: its disk keeps that evidence, and emptying it is the remedy, so that conflict is not stored.
 
 Protocol 6 has no message for any of this. There a replica stores its own find and sends no status, and a leader's find stays in memory until the upgrade is finalized.
+No complete fix exists before that. Every host may go back to `71430b70`, and a leader and replicas of that release read no record of a divergence, so they commit the block whatever was stored.
+Two partial fixes were considered and not built. A file on the coordinator covers only a cluster without a standby. Sending the new message to the replicas that could read it gives up the rule that protocol 6 has only
+messages of protocol 6, on which going back relies. `c8_divergence_that_the_leader_finds_outlasts_a_restart_before_the_upgrade_is_finalized` is expected to fail.
 
 **Cost.** None for a healthy block. A single replica with faulty memory now stops the cluster until an operator goes back, as the manual always said; before, a restart hid it.
 

@@ -6,7 +6,11 @@ use kiroa_protocol::{Body, Frame, Message};
 use kiroa_types::{Divergence, Partitioning, Topology};
 
 use super::*;
-use crate::{DiskOutcome, FaultKind, Scenario, unexpected::alter_duplicate, world::NodeInput};
+use crate::{
+    DiskOutcome, FaultKind, Scenario,
+    unexpected::{UnexpectedMessage, alter_duplicate},
+    world::NodeInput,
+};
 
 impl World<'_> {
     /// Follows one output with another shard's copy that differs, as a defective backup's would.
@@ -88,6 +92,50 @@ impl World<'_> {
         assert!(status.committed.version.height >= committed_height.min(divergence.height - 1));
         Ok(())
     }
+}
+
+/// Protocol 6 has no message that would make a replica store what only the leader knows.
+#[test]
+#[should_panic(expected = "known issue: the disputed height commits after a restart")]
+fn c8_divergence_that_the_leader_finds_outlasts_a_restart_before_the_upgrade_is_finalized() {
+    let topology = Topology {
+        coordinator_count: 1,
+        shard_count: 2,
+        partitioning: Partitioning::new(1).unwrap(),
+        replica_count: 3,
+    };
+    let mut scenario = Scenario::new(0, topology);
+    scenario.finalization_time = Duration::from_secs(3600);
+    let mut world = World::new(&scenario, None);
+    world.initialize_cluster().unwrap();
+    world.wait_for_commits(3, "before the divergence").unwrap();
+    world.checker.is_divergence_injected = true;
+    let height = world.checker.get_committed_version().height + 1;
+    // The leader records this like a find of its own, with no replica as a holder.
+    let report = UnexpectedMessage {
+        from: NodeId::State {
+            partition: 0,
+            replica: 0,
+        },
+        to: NodeId::Coordinator(0),
+        message: Message::Divergence(Divergence {
+            height,
+            detail: "test".to_owned(),
+        }),
+        counter: "unexpected.altered_duplicate",
+    };
+    world.inject_message(world.now, report).unwrap();
+    world.run_for(millis(1000)).unwrap();
+    world.check_problem("results disagree").unwrap();
+    let max_height = world.checker.get_committed_version().height;
+    world
+        .crash_nodes(NodeSet::All, DiskOutcome::Intact)
+        .unwrap();
+    world.run_for(millis(3000)).unwrap();
+    assert!(
+        world.checker.get_committed_version().height <= max_height,
+        "known issue: the disputed height commits after a restart"
+    );
 }
 
 #[test]
