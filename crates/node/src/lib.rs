@@ -10,6 +10,7 @@ mod create;
 mod driver;
 mod error;
 mod first_commit;
+mod guarded_runtime;
 mod home_core;
 mod log_writer;
 mod memory;

@@ -27,7 +27,9 @@ use crate::{
     api::{ApiOptions, ApiServer, Role},
     driver::{Driver, Resources, StopCause},
     first_commit::FirstCommit,
-    get_storage_identity, list_versions,
+    get_storage_identity,
+    guarded_runtime::{guard_runtime, is_panic_guarded},
+    list_versions,
     log_writer::FLUSH_TIMEOUT,
     memory::{compute_memory_share, measure_host_memory},
     memory_guard::start_memory_guard,
@@ -66,6 +68,7 @@ pub struct NodeOptions {
 /// reads it. Any signal that ends the process is a safe way to stop the node; a state node delays
 /// SIGTERM and SIGINT by a few seconds while a silent peer's demotion is pending. A panic on any thread
 /// aborts the process, because a node without one of its threads would stall instead of failing.
+/// One in a call of `runtime` with transactions fails only their block or check, if panics unwind.
 ///
 /// When `cluster.toml` names another history, the process executes its program again with the same
 /// arguments and process id.
@@ -78,6 +81,9 @@ pub fn run_node(
 ) -> Result<Infallible, NodeError> {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
+        if is_panic_guarded() {
+            return report_panic(information);
+        }
         // The report blocks if nothing reads standard error.
         drop(thread::Builder::new().spawn(|| {
             thread::sleep(FLUSH_TIMEOUT);
@@ -202,7 +208,7 @@ impl Node {
         genesis: Option<Arc<dyn GenesisSource>>,
         options: NodeOptions,
     ) -> Result<Self, NodeError> {
-        let mut cluster = cluster.clone();
+        let (mut cluster, runtime) = (cluster.clone(), guard_runtime(runtime));
         if cluster.restore_revocations(node)? == RevocationsIntegrity::Damaged {
             tracing::warn!(
                 "the node's file in data/revocations is damaged; using the revocations of cluster.toml"

@@ -141,6 +141,8 @@ pub enum SliceFailure {
     ChainBroken,
     /// The assignment names a shard that is not yet in this one's `cluster.toml`.
     UnknownShard,
+    /// The runtime has panicked on a transaction of the block. It needs protocol 7.
+    RuntimePanic,
 }
 
 /// Identifies a read within an attempt.

@@ -12,7 +12,7 @@ use kiroa_protocol::{
     PackedContribution, PartitionReplicas, ReadId, ReadRefusal, SERIAL_SLICE, SliceFailure,
     SliceProgress, Stage, Tag, Timestamp, VerificationStep, get_epoch_owner,
 };
-use kiroa_types::{Hash, KeyList, NodeId, Topology, ValueList};
+use kiroa_types::{Hash, KeyList, NodeId, RuntimePanic, Topology, ValueList, catch_runtime_panic};
 
 use crate::{
     DependencyMessage, ExecutionError, ExecutorInput, Progress, RequestTemplate, Shard,
@@ -90,6 +90,16 @@ impl Scope<'_> {
     pub(crate) fn report_failure(&mut self, slice: u16, failure: SliceFailure) {
         self.environment.counters.failed_slices += 1;
         self.send_body(self.get_coordinator(), Body::Failed { slice, failure });
+    }
+
+    /// Returns the failure that reports `error` in the current protocol.
+    pub(crate) fn convert_error(&self, error: ExecutionError) -> SliceFailure {
+        match error {
+            ExecutionError::RuntimePanic(_) if self.outbox.get_protocol_version() >= 7 => {
+                SliceFailure::RuntimePanic
+            }
+            _ => SliceFailure::InvalidInput,
+        }
     }
 
     /// Sends `read` of `slice` to its next replica.
@@ -282,6 +292,10 @@ impl SliceState {
 
     /// Passes on the inputs that have become complete, and starts a job if there is work.
     fn advance_slice(&mut self, slice: u16, scope: &mut Scope<'_>) {
+        if self.verification.take_if(|it| it.has_panicked()).is_some() {
+            // Without verdicts, the slice has no output.
+            scope.report_failure(slice, scope.convert_error(RuntimePanic.into()));
+        }
         if let Some(verdicts) = (self.verification.as_ref()).and_then(|it| it.collect_verdicts()) {
             self.job_count += (self.verification.take()).map_or(0, |it| it.count_verified_chunks());
             self.inputs.push(ExecutorInput::Verdicts(verdicts));
@@ -320,7 +334,8 @@ impl SliceState {
             let height = tag.session.height;
             let has_subscribers = !scope.environment.key_subscribers.is_empty();
             scope.outbox.run_job(JobClass::Slice { height }, move || {
-                let mut result = executor.run_steps();
+                let mut result = catch_runtime_panic(|| executor.run_steps())
+                    .unwrap_or_else(|it| Err(it.into()));
                 let changed_keys = match &result {
                     Ok(progress) if has_subscribers && !progress.reads.is_empty() => {
                         executor.list_changed_keys()
@@ -669,8 +684,12 @@ impl Attempt {
             return;
         };
         state.job_count += 1;
-        let Ok(mut progress) = completion.result else {
-            return self.fail_slice(slice, scope);
+        let mut progress = match completion.result {
+            Ok(progress) => progress,
+            Err(error) => {
+                self.slices.remove(&slice);
+                return scope.report_failure(slice, scope.convert_error(error));
+            }
         };
         if let Some(summary) = progress.summary.take() {
             let body = Body::Summary {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use kiroa_protocol::{JobClass, Outbox};
-use kiroa_types::{BlockContext, Hash, Runtime, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{BlockContext, Hash, Runtime, catch_runtime_panic, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
     Shard, ShardCompletion, early_reads::MAX_POINT_COUNT, execution::Records, shard::Completion,
@@ -66,7 +66,11 @@ impl EarlyRecords {
         };
         outbox.run_job(class, move || {
             let records = (run.upgrade()).and_then(|run| {
-                Records::new(&*runtime, &context, &run.transactions, &verdicts).ok()
+                catch_runtime_panic(|| {
+                    Records::new(&*runtime, &context, &run.transactions, &verdicts)
+                })
+                .ok()?
+                .ok()
             });
             ShardCompletion(Completion::Records(RecordsCompletion {
                 run_digest,

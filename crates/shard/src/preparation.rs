@@ -13,7 +13,7 @@ use kiroa_protocol::{
     get_epoch_owner,
 };
 use kiroa_types::{
-    BuildId, Hash, KeyList, NodeId, Partitioning, Runtime, ValueList,
+    BuildId, Hash, KeyList, NodeId, Partitioning, Runtime, ValueList, catch_runtime_panic,
     limits::{MAX_LIVE_SESSIONS, MAX_SLICES},
 };
 
@@ -182,7 +182,10 @@ impl Preparations {
             let batch = (run
                 .upgrade()
                 .filter(|_| Weak::strong_count(&weak_token) > 0))
-            .and_then(|run| prepare_batch(&*runtime, &run, partitioning, min_key_count))
+            .and_then(|run| {
+                catch_runtime_panic(|| prepare_batch(&*runtime, &run, partitioning, min_key_count))
+                    .ok()?
+            })
             .map(Box::new);
             ShardCompletion(Completion::Prepared(PreparationCompletion {
                 digest,

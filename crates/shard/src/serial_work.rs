@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use kiroa_protocol::{SERIAL_SLICE, SliceFailure, SliceProgress};
+use kiroa_types::catch_runtime_panic;
 
 use crate::{
     DependencyMessage, ExecutionError, ParsedTemplate, SerialExecutor, SliceContext,
@@ -57,8 +58,10 @@ impl RequestGroup {
                     .map(|(request, template)| (request, Some(Arc::new(template))))
                     .ok_or(ExecutionError::MalformedRequest(slice))?,
             };
-            replies =
-                executor.add_request(&*context.runtime, slice, &request, template.as_ref())?;
+            // The executor refuses every later block after a call that has not returned replies.
+            replies = catch_runtime_panic(|| {
+                executor.add_request(&*context.runtime, slice, &request, template.as_ref())
+            })??;
         }
         Ok(replies)
     }
@@ -210,8 +213,9 @@ impl SerialWork {
             return;
         }
         self.job_count += 1;
-        let Ok(replies) = result else {
-            return self.fail_work(SliceFailure::InvalidInput, scope);
+        let replies = match result {
+            Ok(replies) => replies,
+            Err(error) => return self.fail_work(scope.convert_error(error), scope),
         };
         for (destination, payload) in replies {
             let message = DependencyMessage {

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use kiroa_protocol::{Assignment, Body, JobClass, SERIAL_SLICE, Tag, VerificationStep};
-use kiroa_types::{Hash, NodeId, Runtime, encode_batch, split_batch};
+use kiroa_types::{Hash, NodeId, Runtime, catch_runtime_panic, encode_batch, split_batch};
 
 use crate::{ShardCompletion, attempt::Scope, shard::Completion, verification::Verification};
 
@@ -181,14 +181,17 @@ impl SharedVerification {
         let (context, height) = (scope.environment.sharing.clone(), tag.session.height);
         scope.outbox.run_job(JobClass::Bulk { height }, move || {
             let transactions = token.upgrade().and_then(|_| split_batch(&batch).ok());
-            let reply = transactions.map(|transactions| {
+            let reply = transactions.and_then(|transactions| {
+                let transactions = Vec::from_iter(transactions.iter());
                 let step = VerificationStep::Verdicts {
                     index,
                     digest: Hash::digest(&batch),
-                    verdicts: (context.runtime)
-                        .verify_transactions(&Vec::from_iter(transactions.iter())),
+                    verdicts: catch_runtime_panic(|| {
+                        context.runtime.verify_transactions(&transactions)
+                    })
+                    .ok()?,
                 };
-                Body::Verification { slice, step }
+                Some(Body::Verification { slice, step })
             });
             ShardCompletion(Completion::Helper(Box::new(HelperCompletion {
                 tag,

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use kiroa_planner::Fingerprinter;
 use kiroa_protocol::{ChainAssignment, ChainForecast, DigestCache, JobClass, Message, Outbox};
-use kiroa_types::{Hash, NodeId, Runtime, limits::MAX_LIVE_SESSIONS};
+use kiroa_types::{Hash, NodeId, Runtime, catch_runtime_panic, limits::MAX_LIVE_SESSIONS};
 
 use crate::{
     ParsedTemplate, RequestTemplate, SerialExecutor, Shard, ShardCompletion,
@@ -124,7 +124,10 @@ impl TemplateSender {
                 let template = declaration.upgrade().and_then(|declaration| {
                     let batch = (&transactions[..], &*declaration);
                     let fingerprinter = Fingerprinter::new(&seed);
-                    RequestTemplate::new(&*runtime, batch, fingerprinter, committed_height + 1)
+                    catch_runtime_panic(|| {
+                        RequestTemplate::new(&*runtime, batch, fingerprinter, committed_height + 1)
+                    })
+                    .ok()?
                 });
                 let template = template.map(|template| SentTemplate {
                     template: Arc::new(template),

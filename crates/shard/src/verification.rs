@@ -7,7 +7,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use kiroa_protocol::SlicePlacement;
-use kiroa_types::{ParsedRun, Runtime};
+use kiroa_types::{ParsedRun, Runtime, RuntimePanic, catch_runtime_panic};
 
 /// Memory charged for each verification beyond its transactions, which also bounds their number.
 const OVERHEAD_BYTES: usize = 16 << 10;
@@ -28,6 +28,8 @@ pub(crate) struct Verification {
     cancellation_count: AtomicU64,
     /// The verdicts of each chunk. Only the state machine sets them.
     chunks: Vec<OnceLock<Vec<bool>>>,
+    /// Set by the state machine once a chunk has no verdicts for that reason.
+    panic: OnceLock<RuntimePanic>,
 }
 
 /// One chunk of a [`Verification`], as queued work.
@@ -40,8 +42,9 @@ pub(crate) struct VerificationJob {
 /// The result of a [`VerificationJob`].
 pub(crate) struct VerifiedChunk {
     job: VerificationJob,
-    /// Empty if the job was skipped.
+    /// Empty if the job was skipped or has panicked.
     pub(crate) verdicts: Vec<bool>,
+    panic: Option<RuntimePanic>,
 }
 
 /// Returns the memory that a [`Verification`] of encoded transactions retains, without their index.
@@ -65,6 +68,7 @@ impl Verification {
             queued_height: AtomicU64::new(u64::MAX),
             cancellation_count: AtomicU64::new(0),
             chunks: vec![OnceLock::new(); count.div_ceil(chunk_size)],
+            panic: OnceLock::new(),
         })
     }
 
@@ -110,6 +114,10 @@ impl Verification {
         self.chunks[chunk].get_or_init(|| verdicts);
     }
 
+    pub(crate) fn has_panicked(&self) -> bool {
+        self.panic.get().is_some()
+    }
+
     pub(crate) fn count_verified_chunks(&self) -> u64 {
         self.chunks.iter().filter_map(OnceLock::get).count() as u64
     }
@@ -144,10 +152,12 @@ impl VerificationJob {
             .filter(is_needed)
             .map(|verification| {
                 let chunk = verification.get_chunk(self.chunk).iter().map(AsRef::as_ref);
-                runtime.verify_transactions(&Vec::from_iter(chunk))
-            });
+                catch_runtime_panic(|| runtime.verify_transactions(&Vec::from_iter(chunk)))
+            })
+            .unwrap_or(Ok(Vec::new()));
         VerifiedChunk {
             job: self,
+            panic: verdicts.as_ref().err().copied(),
             verdicts: verdicts.unwrap_or_default(),
         }
     }
@@ -157,6 +167,9 @@ impl VerifiedChunk {
     /// Stores the verdicts in their verification, if it still has an owner. Returns whether that is
     /// complete now.
     pub(crate) fn store_verdicts(self) -> bool {
+        if let Some((verification, panic)) = self.job.verification.upgrade().zip(self.panic) {
+            verification.panic.get_or_init(|| panic);
+        }
         if let Some(verification) = self.job.verification.upgrade()
             && !self.verdicts.is_empty()
         {
@@ -183,7 +196,12 @@ mod tests {
         let verification = Verification::new(&run.parse().unwrap(), 1);
         let job = verification.take_jobs(9).next().unwrap();
         let verdicts = vec![true];
-        VerifiedChunk { job, verdicts }.store_verdicts();
+        VerifiedChunk {
+            job,
+            verdicts,
+            panic: None,
+        }
+        .store_verdicts();
         let job_counts = [9, 10, 2, 2].map(|height| verification.take_jobs(height).count());
         assert_eq!(job_counts, [0, 0, 2, 0]);
     }

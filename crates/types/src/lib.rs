@@ -20,6 +20,7 @@ mod quorum;
 mod rules;
 mod run;
 mod runtime;
+mod runtime_panic;
 mod value;
 mod varint;
 mod versions;
@@ -57,6 +58,7 @@ pub use runtime::{
     Access, AccessMode, AccessSets, CompactRuntime, GenesisSource, RecordSink, Runtime,
     RuntimeDescription, STATUS_UNDECLARED_ACCESS, SlotState, TransactionState,
 };
+pub use runtime_panic::{RuntimePanic, catch_runtime_panic};
 pub use value::Value;
 pub use varint::{append_varint, take_varint};
 pub use versions::{

@@ -9,7 +9,7 @@ use kiroa_planner::{
     plan_compared_block,
 };
 use kiroa_protocol::{BatchSummary, DigestCache, JobClass, Outbox, SlicePlacement};
-use kiroa_types::{BuildId, Hash, Runtime};
+use kiroa_types::{BuildId, Hash, Runtime, catch_runtime_panic};
 
 use super::attempt::Attempt;
 use crate::{Completion, Coordinator};
@@ -204,8 +204,10 @@ impl BatchSummaries {
                 && it.message.is_whole_batch == placement.is_whole_batch
         })?;
         let resolve_placeholder = |key: &_| runtime.resolve_placeholder(&assignment.context, key);
-        let bound =
-            (batch.summary).bind_placeholders(&Fingerprinter::new(&seed), resolve_placeholder)?;
+        let bind_summary =
+            || (batch.summary).bind_placeholders(&Fingerprinter::new(&seed), resolve_placeholder);
+        // After a panic, the shard summarizes the batch, and reports its own.
+        let bound = catch_runtime_panic(bind_summary).ok()??;
         Some(BoundBatch { batch, bound })
     }
 }

@@ -23,7 +23,7 @@ use kiroa_protocol::{
     BatchSummary, Envelope, LiveAttempts, Metrics, Outbox, SliceFailure, Stage, Timestamp,
     api::{ApiError, Placement, RunSource, SubmittedBlock},
 };
-use kiroa_types::{BuildId, NodeId, Runtime, SessionId, StateVersion};
+use kiroa_types::{BuildId, NodeId, Runtime, RuntimePanic, SessionId, StateVersion};
 
 use self::{
     attempt::Attempt,
@@ -407,6 +407,14 @@ impl Pipeline {
                     *id,
                     ApiError::BatchUnavailable { shard, digest },
                 )]);
+            }
+            // The runtime is deterministic, so every other shard would fail too.
+            SliceFailure::RuntimePanic => {
+                let message = format!(
+                    "{RuntimePanic} on a transaction of the block of height {}; see the log of shard-{shard}",
+                    id.height
+                );
+                self.report_content_errors(vec![(*id, ApiError::InvalidRequest(message))]);
             }
             // The shard's status names its build and members, and the retry takes the runs of a resubmission.
             SliceFailure::RunMissing

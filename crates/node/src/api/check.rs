@@ -9,7 +9,7 @@ use kiroa_coordinator::Coordinator;
 use kiroa_protocol::api::{self, ApiError};
 use kiroa_types::{
     AccessSets, BlockContext, Cells, Key, Runtime, RuntimeDescription, StateVersion,
-    TransactionState, Value, ValueList,
+    TransactionState, Value, ValueList, catch_runtime_panic,
     limits::{MAX_CHECK_KEYS, MAX_CHECK_TRANSACTIONS, MAX_QUERY_KEYS},
 };
 use tonic::{Response, Status};
@@ -128,6 +128,21 @@ impl DeclaredCheck {
 }
 
 impl Service<Coordinator> {
+    /// Runs `job`, which calls the runtime with `count` transactions.
+    async fn run_runtime_job<T: Send + 'static>(
+        &self,
+        count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Status> {
+        let result = self
+            .run_admitted_job(count, || catch_runtime_panic(job))
+            .await?;
+        result.map_err(|cause| {
+            let message = format!("{cause} on one of the transactions; see the leader's log");
+            encode_status(ApiError::InvalidRequest(message))
+        })
+    }
+
     async fn read_values(
         &self,
         keys: Vec<Key>,
@@ -169,7 +184,7 @@ impl Service<Coordinator> {
         };
         let runtime = self.driver.resources.runtime.clone();
         let declare = move || DeclaredCheck::new(runtime, context, request.transactions);
-        let check = self.run_admitted_job(count, declare).await?;
+        let check = self.run_runtime_job(count, declare).await?;
         let read = self.read_values(check.keys.clone(), Some(parent)).await;
         let (_, values) = read.map_err(|status| match decode_status(&status) {
             // A repetition selects a later version.
@@ -179,7 +194,7 @@ impl Service<Coordinator> {
         let execute = move || check.execute_all(&values, request.is_independent);
         let mut response = Response::new(proto::CheckTransactionsResponse {
             parent: Some(parent.into()),
-            results: self.run_admitted_job(count, execute).await?,
+            results: self.run_runtime_job(count, execute).await?,
         });
         response.extensions_mut().insert(permit);
         Ok(response)

@@ -8,7 +8,7 @@ use kiroa_planner::{
     encode_oversized_summary, encode_summary, split_key_digest,
 };
 use kiroa_protocol::{Contribution, OutputPart, SliceProgress};
-use kiroa_types::{Key, KeyList, ValueList, limits::MAX_BLOCK_ACCESSES};
+use kiroa_types::{Key, KeyList, RuntimePanic, ValueList, limits::MAX_BLOCK_ACCESSES};
 
 use super::{
     ChangedKeys, FULL_REQUEST_ROUND, RequestTemplate, SERIAL_SLICE, SHORT_REQUEST_ROUND,
@@ -94,6 +94,9 @@ pub enum ExecutionError {
     /// The program contradicts P2.
     #[error("the program lets a transaction observe a stale value without the later changes")]
     StaleValue,
+    /// The runtime has panicked.
+    #[error(transparent)]
+    RuntimePanic(#[from] RuntimePanic),
     /// The runtime cannot take part in a chain.
     #[error("the block is planned as part of a chain, but the runtime has no compact form")]
     NoCompactForm,

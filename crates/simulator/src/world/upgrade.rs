@@ -25,6 +25,10 @@ fn needs_protocol_7(message: &Message) -> bool {
         Message::Session(envelope) => match envelope.inspect_content().1 {
             Body::Verification { .. }
             | Body::PagedReadRequest { .. }
+            | Body::Failed {
+                failure: kiroa_protocol::SliceFailure::RuntimePanic,
+                ..
+            }
             | Body::AssignSummarized { .. } => true,
             Body::Summary { summary: bytes, .. }
             | Body::Program { program: bytes, .. }
