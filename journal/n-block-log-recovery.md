@@ -12,8 +12,7 @@
 
 - **Rejected.** Accepting any file whose last block is the cluster's: two chains can end with equal empty blocks. A block with transactions must match after the last difference.
 - **Limits.**
-  - A zeroed sector in the last block, if the checksums lack that block, looks like a power loss [if the cluster is at its parent](n-rebuild-removes-damaged-last-block.md). Its bytes are kept.
-  - Without checksums, damage to a length of a committed block, or to the last block with transactions, still stops the start.
+  - Two were removed later: [a zeroed sector in the last block](n-rebuild-removes-damaged-last-block.md), and [a damaged length of a committed block](n-damaged-length-of-a-committed-block.md).
   - A replacement between the first check of the paths and the checksum still needs the saved file.
 - **Changed tests.** Removal of an incomplete block is tried at every length again. The tests of damage assert the error's kind, also on a real file.
   `sequencer_commits_a_logged_block_at_its_start` covers the replay that `Devnet::append_block` no longer does.

@@ -27,8 +27,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 ## After the fixes
 
 - With five replicas, one dead and SIGTERM to the other four, the only demotion goes to a live replica, so commits wait for the dead one (7 of 7 runs). The documents permit that wait, and `71430b70` has it too.
-- `remove_tail` needs free space, and appends to its copy at each failed start.
-- Damage to the framing of block 1 makes `find_last_height` return nothing, so the gateway of a rebuild may serve the genesis.
 - Not tried: the refusal of `kiroa replay` on a chain of rules 1, a recovery during a split or over a slow link, and slow S3 links.
 
 ## Tests that became looser or narrower

@@ -33,8 +33,6 @@ SLOW_SCRIPTS = [
 # As those, but their issues are fixed, so they must pass.
 FIXED_SLOW_SCRIPTS = ["gateway/concurrent_batches_never_commit"]
 OTHER_SCRIPTS = [
-    "gateway/damaged_length_without_checksums_stops_sequencer",
-    "gateway/restored_devnet_stores_unchecked_genesis",
     "history/crash_loop_restarts_wait_for_silent_shard",
     "history/disk_that_hangs_during_replay_keeps_its_vote",
     "history/emptied_voter_stops_commits_for_its_whole_copy",

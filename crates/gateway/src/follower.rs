@@ -3,9 +3,9 @@
 //! A block's transactions come from the block file, and its results from the change feed.
 
 use std::{
-    convert::Infallible,
+    convert::{Infallible, identity},
     fs::File,
-    io::BufReader,
+    io::{BufReader, Read, Seek},
     path::{Path, PathBuf},
     pin::pin,
     sync::Arc,
@@ -144,14 +144,40 @@ fn read_genesis(client: &Client, options: &GatewayOptions) -> Result<GenesisReco
     Ok(genesis)
 }
 
-/// Returns the height of the last complete block. Damage is reported once its block has committed.
-fn find_last_height(block_path: &Path) -> Option<u64> {
-    let mut reader = BlockReader::new(BufReader::new(File::open(block_path).ok()?)).ok()?;
+/// Opens the block file after the block of the indexed `height`, so that damage to an earlier length
+/// hides no later block. A file that begins after a restore lacks that block.
+fn open_after_height<R: Read + Seek>(
+    index: &Index,
+    height: u64,
+    block_path: &Path,
+    wrap_file: impl FnOnce(File) -> R,
+) -> Result<BlockReader<R>, BlockFileError> {
+    let file = File::open(block_path)?;
+    let result = index.read_result(height).ok();
+    let result = result.filter(|it| it.read_block(&file).is_ok());
+    let mut reader = BlockReader::new(wrap_file(file))?;
+    if let Some(result) = result {
+        reader.seek_to_block(result.file_offset + u64::from(result.byte_count))?;
+    }
+    Ok(reader)
+}
+
+/// Returns the height of the file's last block above `indexed_height`. The first one that cannot be
+/// read counts as the last: it may have committed, or else the next append replaces it.
+fn find_last_height(index: &Index, indexed_height: u64, block_path: &Path) -> Option<u64> {
+    let mut reader = match open_after_height(index, indexed_height, block_path, BufReader::new) {
+        Ok(reader) => reader,
+        Err(_) => return (block_path.metadata().ok()?.len() > 0).then_some(1),
+    };
     match reader.find_block(|_| false) {
+        Ok(_) => reader.last_height(),
         Err(BlockFileError::HeightGap {
             previous_height, ..
-        }) => Some(previous_height),
-        _ => reader.last_height(),
+        }) => previous_height.checked_add(1),
+        Err(_) => reader
+            .last_height()
+            .unwrap_or(indexed_height)
+            .checked_add(1),
     }
 }
 
@@ -242,7 +268,8 @@ impl Follower {
             }
         };
         // A cluster that is being rebuilt or restored still lacks blocks that had committed.
-        let logged_height = block_in_place(|| find_last_height(&options.block_path));
+        let logged_height =
+            block_in_place(|| find_last_height(&index, chain.version.height, &options.block_path));
         Ok(Self {
             start_height: committed_height.max(logged_height.unwrap_or(0)),
             committed_height,
@@ -430,9 +457,12 @@ impl Follower {
     fn read_block(&mut self, height: u64) -> Result<Option<(Block, u64)>, BlockFileError> {
         let reader = match &mut self.reader {
             Some(reader) => reader,
-            None => self
-                .reader
-                .insert(BlockReader::new(File::open(&self.block_path)?)?),
+            None => self.reader.insert(open_after_height(
+                &self.index,
+                height - 1,
+                &self.block_path,
+                identity,
+            )?),
         };
         let block = reader.find_block(|it| it == height)?;
         let locate_block = |block: Block| {

@@ -1,6 +1,7 @@
 //! The sequencer's durable log: a block file, and a checksum file beside it.
 
 mod checksums;
+mod committed;
 mod contents;
 mod reader;
 mod recovery;
@@ -24,7 +25,7 @@ pub(crate) use self::recovery::ClusterState;
 use self::{
     checksums::{BlockEntry, ChecksumFile, ResultEntry},
     contents::needs_rules_2,
-    reader::open_reader,
+    reader::{LogReader, open_reader},
 };
 
 const CHECKSUM_EXTENSION: &str = "checksums";
@@ -158,12 +159,26 @@ fn append_extension(path: &Path, extension: &str) -> PathBuf {
     name.into()
 }
 
-/// Stores `contents` durably at `path`, after anything that is there.
-fn store_copy(mut contents: impl Read, path: &Path) -> io::Result<()> {
-    let mut copy = File::options().create(true).append(true).open(path)?;
-    io::copy(&mut contents, &mut copy)?;
-    copy.sync_all()?;
-    sync_parent(path)
+/// Stores `contents` durably beside `path`, with `extension` and a number if that name is taken.
+/// Returns the new path. A failure leaves no file.
+fn store_copy(mut contents: impl Read, path: &Path, extension: &str) -> io::Result<PathBuf> {
+    let partial_path = append_extension(path, "partial");
+    let mut partial = tempfile::NamedTempFile::from_parts(
+        File::create(&partial_path)?,
+        tempfile::TempPath::try_from_path(partial_path)?,
+    );
+    io::copy(&mut contents, &mut partial)?;
+    partial.as_file().sync_all()?;
+    let mut copy_path = append_extension(path, extension);
+    for number in 2.. {
+        if !copy_path.try_exists()? {
+            break;
+        }
+        copy_path = append_extension(path, &format!("{extension}.{number}"));
+    }
+    partial.persist(&copy_path)?;
+    sync_parent(path)?;
+    Ok(copy_path)
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
@@ -271,12 +286,20 @@ impl BlockLog {
         Ok(self.checksums.write_result(height, entry)?)
     }
 
+    /// Moves `reader` past the block of `height` if its end is recorded, so that damage up to there
+    /// has no effect.
+    fn skip_recorded(&self, reader: &mut LogReader, height: u64) -> io::Result<()> {
+        let entry = self.checksums.read_block(height)?;
+        entry.map_or(Ok(()), |it| reader.seek_to_block(it.end_offset))
+    }
+
     /// Returns the blocks above `height` of the recovered log, each checked against its checksum.
     pub(crate) fn read_blocks_above(
         &self,
         height: u64,
     ) -> Result<impl Iterator<Item = Result<Block, BlockLogError>>, BlockLogError> {
         let mut reader = open_reader(&self.blocks)?;
+        self.skip_recorded(&mut reader, height)?;
         let mut read_block = move || {
             let Some(block) = reader.find_block(|it| it > height)? else {
                 return Ok(None);
@@ -306,8 +329,7 @@ impl BlockLog {
             }
             if opened.nlink() == 0 {
                 (&**file).rewind()?;
-                let copy_path = append_extension(path, &format!("deleted-{}", opened.len()));
-                store_copy(&**file, &copy_path)?;
+                let copy_path = store_copy(&**file, path, &format!("deleted-{}", opened.len()))?;
                 tracing::error!(copy = %copy_path.display(), "saved a deleted file of the log");
             }
             result = result.and(Err(BlockLogError::Replaced(path.clone())));

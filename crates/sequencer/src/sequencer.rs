@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use kiroa_client::{BlockResult, Client, ClientError, Submission};
+use kiroa_client::{ApiError, BlockResult, Client, ClientError, Submission};
 use kiroa_ledger::GenesisRecords;
 use kiroa_mempool::{BlockLimits, MempoolOptions};
 use kiroa_types::{BlockContext, Header, StateVersion};
@@ -71,7 +71,6 @@ pub struct Sequencer {
     log: BlockLog,
     log_path: PathBuf,
     mempool: MempoolService,
-    committed_height: u64,
 }
 
 /// Repeats `call` while it fails with a retryable error.
@@ -90,6 +89,22 @@ where
 
 async fn commit_block(client: &Client, submission: Submission) -> Result<BlockResult, ClientError> {
     retry_call(|| client.commit_block(submission.clone())).await
+}
+
+/// A halt ends without a restart of the sequencer, when the operator restarts the coordinators.
+async fn commit_after_halt(
+    client: &Client,
+    submission: Submission,
+) -> Result<BlockResult, ClientError> {
+    loop {
+        match commit_block(client, submission.clone()).await {
+            Err(cause @ ClientError::Api(ApiError::Halted { .. })) => {
+                tracing::warn!(%cause, "waiting for the cluster");
+            }
+            result => return result,
+        }
+        sleep(EMPTY_BLOCK_INTERVAL).await;
+    }
 }
 
 /// Returns the version of height 0, unless the genesis file at `path` is missing.
@@ -112,7 +127,8 @@ fn read_genesis_version(
 }
 
 impl Sequencer {
-    /// Opens or creates the block file at `log_path`, and commits the blocks that the cluster lacks.
+    /// Opens or creates the block file at `log_path`, and commits the blocks that the cluster lacks,
+    /// up to its halt height.
     pub async fn start(
         client: Client,
         log_path: &Path,
@@ -125,7 +141,7 @@ impl Sequencer {
         let cluster = client.cluster();
         let base = cluster.config.base;
         retry_call(|| client.prepare_uploads()).await?;
-        let mut header = retry_call(|| client.get_committed_header()).await?;
+        let header = retry_call(|| client.get_committed_header()).await?;
         let start_height = header.version.height;
         if start_height > 0 && !log_path.exists() {
             return Err(locate_error(BlockLogError::MissingFile(start_height)));
@@ -144,6 +160,7 @@ impl Sequencer {
             None => Some(base.version),
         };
         let mut state = ClusterState {
+            history_id: client.history_id(),
             committed: header,
             base,
             rules: retry_call(|| client.get_runtime()).await?.rules,
@@ -163,22 +180,44 @@ impl Sequencer {
             let result = retry_call(|| client.get_result(start_height)).await?;
             log.record_result(&result).map_err(locate_error)?;
         }
-        for block in log.read_blocks_above(start_height).map_err(locate_error)? {
-            let block = block.map_err(locate_error)?;
-            let result = commit_block(&client, block.into()).await?;
-            log.record_result(&result).map_err(locate_error)?;
-            header = result.header;
-        }
-        let committed_height = header.version.height;
-        tracing::info!(committed_height, "the cluster has every logged block");
-        Ok(Self {
+        let sequencer = Self {
             mempool: MempoolService::new(client.clone(), header.version, options.mempool),
             client,
             options,
             log,
             log_path: log_path.to_owned(),
-            committed_height,
-        })
+        };
+        match sequencer.commit_logged_blocks(commit_block).await {
+            // The mempool must serve meanwhile, so `run` waits.
+            Ok(()) | Err(SequencerError::Cluster(ClientError::Api(ApiError::Halted { .. }))) => {
+                Ok(sequencer)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Passes the blocks that the cluster lacks to `commit`.
+    async fn commit_logged_blocks<'a, F>(
+        &'a self,
+        commit: impl Fn(&'a Client, Submission) -> F,
+    ) -> Result<(), SequencerError>
+    where
+        F: Future<Output = Result<BlockResult, ClientError>>,
+    {
+        let locate_error = |cause| SequencerError::BlockLog {
+            path: self.log_path.clone(),
+            cause,
+        };
+        let blocks = self
+            .log
+            .read_blocks_above(self.mempool.get_committed_height());
+        for block in blocks.map_err(locate_error)? {
+            let block = block.map_err(locate_error)?;
+            let result = commit(&self.client, block.clone().into()).await?;
+            self.log.record_result(&result).map_err(locate_error)?;
+            self.mempool.handle_commit(&block, &result);
+        }
+        Ok(())
     }
 
     /// Returns the mempool that the blocks come from.
@@ -196,15 +235,18 @@ impl Sequencer {
             .map(|it| it.as_millis() as u64))
     }
 
-    /// Commits one block at a time until a failure.
+    /// Commits one block at a time until a failure. It waits while the cluster is halted.
     pub async fn run(mut self) -> Result<Infallible, SequencerError> {
+        self.commit_logged_blocks(commit_after_halt).await?;
+        let committed_height = self.mempool.get_committed_height();
+        tracing::info!(committed_height, "the cluster has every logged block");
         let mut ticks = interval(self.options.block_interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut committed_at = Instant::now();
         loop {
             ticks.tick().await;
             let context = BlockContext {
-                height: self.committed_height + 1,
+                height: self.mempool.get_committed_height() + 1,
                 fee_recipient: self.options.fee_recipient,
             };
             let limits = self.options.block_limits;
@@ -225,10 +267,10 @@ impl Sequencer {
                 cause,
             };
             self.log = written.map_err(locate_error)?;
-            let result = commit_block(&self.client, submission).await?;
+            let result = commit_after_halt(&self.client, submission).await?;
             self.log.record_result(&result).map_err(locate_error)?;
             self.mempool.handle_commit(&block, &result);
-            (self.committed_height, committed_at) = (context.height, Instant::now());
+            committed_at = Instant::now();
         }
     }
 }

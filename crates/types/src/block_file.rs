@@ -1,6 +1,6 @@
 //! Streaming reader of block files.
 
-use std::io::{self, Read, Seek};
+use std::io::{self, Read, Seek, SeekFrom};
 
 use crate::{
     Block, BlockError,
@@ -157,6 +157,13 @@ impl<R: Read> BlockReader<R> {
 }
 
 impl<R: Read + Seek> BlockReader<R> {
+    /// Continues with the block at the file's `offset`, which may have any height.
+    pub fn seek_to_block(&mut self, offset: u64) -> io::Result<()> {
+        self.offset = self.reader.seek(SeekFrom::Start(offset))?;
+        self.previous_height = None;
+        Ok(())
+    }
+
     /// Returns the next block whose height `is_selected`. It seeks over the transactions of the
     /// others, and checks only their heights and sizes.
     pub fn find_block(

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kiroa_config::{Cluster, DEFAULT_BASE_PORT};
 use kiroa_gateway::GatewayClient;
 use kiroa_ledger::GenesisRecords;
@@ -98,8 +98,9 @@ impl Arguments {
     fn compare_lineage(&self, genesis: &GenesisRecords, base: StateVersion) -> Option<bool> {
         let root = kiroa_reference::compute_genesis_root(genesis);
         let mut version = Header::from_genesis_root(root).version;
-        let file = File::open(self.directory.join(BLOCK_LOG_NAME)).ok()?;
-        let mut blocks = BlockReader::new(BufReader::new(file)).ok()?;
+        let file = File::open(self.directory.join(BLOCK_LOG_NAME)).ok();
+        let reader = file.and_then(|file| BlockReader::new(BufReader::new(file)).ok());
+        let mut blocks = reader.into_iter().flatten();
         for height in 1..=base.height {
             let block = blocks
                 .next()?
@@ -111,20 +112,18 @@ impl Arguments {
     }
 
     /// Refuses a genesis at `path` that is not that of `cluster`. A restored cluster has no genesis
-    /// digest, so it stores a copy, which only a genesis that gives its lineage can replace.
+    /// digest, so it stores a copy of the genesis that gives its lineage.
     fn check_genesis(&self, cluster: &Cluster, path: &Path) -> Result<()> {
         let own_path = cluster.get_genesis_path();
-        let report_mismatch = || {
-            anyhow!(
+        if cluster.config.genesis_digest != Hash::ZERO {
+            let digest = self.read_genesis(path)?.get_digest();
+            ensure!(
+                digest == cluster.config.genesis_digest,
                 "{} has a network with another genesis than {}; its own is {}",
                 self.directory.display(),
                 path.display(),
                 own_path.display()
-            )
-        };
-        if cluster.config.genesis_digest != Hash::ZERO {
-            let digest = self.read_genesis(path)?.get_digest();
-            ensure!(digest == cluster.config.genesis_digest, report_mismatch());
+            );
             return Ok(());
         }
         let mut copy = tempfile::NamedTempFile::new_in(&self.directory)?;
@@ -144,7 +143,12 @@ impl Arguments {
                 self.directory.join(BLOCK_LOG_NAME).display(),
                 base.height
             ),
-            None => ensure!(!own_path.exists(), report_mismatch()),
+            None => bail!(
+                "cannot check {}: {} lacks an intact block between height 1 and the restored height {}. Use a complete copy. With an index that has that height, --genesis is not needed",
+                path.display(),
+                self.directory.join(BLOCK_LOG_NAME).display(),
+                base.height
+            ),
         }
         copy.as_file().sync_all()?;
         copy.persist(&own_path)?;

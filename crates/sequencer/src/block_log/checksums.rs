@@ -7,7 +7,7 @@
 use std::{io, sync::Arc};
 
 use kiroa_storage::DiskFile;
-use kiroa_types::{Block, Hash};
+use kiroa_types::{Block, Hash, HistoryId};
 
 const ENTRY_BYTES: usize = 64;
 /// An entry is a number, a hash, and the first bytes of their checksum.
@@ -49,6 +49,8 @@ pub(super) struct ChecksumFile {
     file: Arc<dyn DiskFile>,
     /// `None` while the file has no valid header.
     first_height: Option<u64>,
+    /// Of the cluster for which the log was last recovered.
+    history_id: Option<HistoryId>,
 }
 
 fn encode_entry(kind: EntryKind, number: u64, hash: Hash) -> Vec<u8> {
@@ -68,20 +70,32 @@ impl ChecksumFile {
         let mut checksums = Self {
             file,
             first_height: None,
+            history_id: None,
         };
-        checksums.first_height = checksums.read_entry(EntryKind::Header)?.map(|it| it.0);
+        let header = checksums.read_entry(EntryKind::Header)?;
+        checksums.first_height = header.map(|it| it.0);
+        checksums.history_id = header.map(|it| HistoryId(it.1));
         Ok(checksums)
     }
 
-    pub(super) fn has_header(&self) -> bool {
-        self.first_height.is_some()
+    /// Returns `None` while the file has no valid header.
+    pub(super) fn get_history_id(&self) -> Option<HistoryId> {
+        self.history_id
     }
 
-    /// Removes every entry. The file then covers the heights from `first_height` on.
+    /// Removes every entry. After [`Self::write_header`], the file covers the heights from
+    /// `first_height` on.
     pub(super) fn reset(&mut self, first_height: u64) -> io::Result<()> {
-        self.file.set_length(0)?;
-        self.first_height = Some(first_height);
-        self.write_entry(EntryKind::Header, first_height, Hash::ZERO)
+        (self.first_height, self.history_id) = (Some(first_height), None);
+        self.file.set_length(0)
+    }
+
+    pub(super) fn write_header(&mut self, history_id: HistoryId) -> io::Result<()> {
+        let first_height = self
+            .first_height
+            .expect("a file without a header was reset");
+        self.history_id = Some(history_id);
+        self.write_entry(EntryKind::Header, first_height, history_id.0)
     }
 
     fn find_offset(&self, kind: EntryKind) -> Option<u64> {

@@ -11,7 +11,7 @@ const VERIFICATION_CHUNK_SIZE: usize = 512;
 /// The unit that a power loss writes wholly or not at all.
 const SECTOR_BYTES: u64 = 512;
 /// The length of a block without batches.
-const EMPTY_BLOCK_BYTES: usize = 44;
+pub(super) const EMPTY_BLOCK_BYTES: usize = 44;
 
 /// Returns whether the mempool could have built `block`. It admits only valid signatures, and they
 /// cover every byte of a transaction.
@@ -25,6 +25,18 @@ pub(super) fn has_valid_signatures(block: &Block) -> bool {
                 .verify_transactions(chunk)
                 .contains(&false)
         })
+}
+
+/// Returns whether one of two fee recipients is a damaged copy of the other. Addresses are public
+/// keys or hashes, so two different ones do not share half of their bytes.
+pub(super) fn has_damaged_recipient(block: &Block, neighbor: &Block) -> bool {
+    let [own, other] = [block, neighbor].map(|it| it.context().fee_recipient);
+    let equal_count = own
+        .iter()
+        .zip(other)
+        .filter(|&(&own, other)| own == other)
+        .count();
+    (own.len() / 2..own.len()).contains(&equal_count)
 }
 
 /// Returns whether `block` has something that the mempool includes only under rules 2.
@@ -68,14 +80,17 @@ pub(super) fn has_later_block(tail: &[u8], height: u64) -> bool {
     })
 }
 
-/// Returns whether `tail`, at the file's `offset`, is the start of one block, followed at most by
-/// sectors of zeros. A damaged length also reaches the end of the file, but it contradicts the
-/// lengths that it contains or is part of.
-pub(super) fn is_incomplete_block(tail: &[u8], offset: u64) -> bool {
+/// Returns `tail`, which is at the file's `offset`, without the sectors of zeros at its end.
+pub(super) fn trim_unwritten_sectors(tail: &[u8], offset: u64) -> &[u8] {
     let written_length = tail.iter().rposition(|&it| it != 0).map_or(0, |index| {
         (offset + index as u64 + 1).next_multiple_of(SECTOR_BYTES) - offset
     });
-    let written = &tail[..tail.len().min(written_length as usize)];
+    &tail[..tail.len().min(written_length as usize)]
+}
+
+/// Returns whether `written` is the start of one block. A damaged length also reaches the end of the
+/// file, but it contradicts the lengths that it contains or is part of.
+pub(super) fn is_incomplete_block(written: &[u8]) -> bool {
     let read_length = |position: usize| {
         let bytes = written.get(position..)?.first_chunk()?;
         Some(u32::from_le_bytes(*bytes) as usize)

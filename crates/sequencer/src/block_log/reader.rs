@@ -17,17 +17,24 @@ pub(super) struct FileCursor {
 }
 
 pub(super) fn open_reader(file: &Arc<dyn DiskFile>) -> Result<LogReader, BlockFileError> {
-    BlockReader::new(BufReader::new(FileCursor {
-        file: file.clone(),
-        offset: 0,
-        length: file.get_length()?,
-    }))
+    BlockReader::new(BufReader::new(FileCursor::new(file)?))
+}
+
+impl FileCursor {
+    pub(super) fn new(file: &Arc<dyn DiskFile>) -> io::Result<Self> {
+        Ok(Self {
+            file: file.clone(),
+            offset: 0,
+            length: file.get_length()?,
+        })
+    }
 }
 
 impl Read for FileCursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let byte_count = (self.length.saturating_sub(self.offset) as usize).min(buffer.len());
-        self.file.read_at(self.offset, &mut buffer[..byte_count])?;
+        self.file
+            .read_at(self.offset.min(self.length), &mut buffer[..byte_count])?;
         self.offset += byte_count as u64;
         Ok(byte_count)
     }

@@ -6,16 +6,16 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use kiroa_types::{
-    BLOCK_FILE_MAGIC, Block, BlockFileError, Hash, Header, Rules, StateVersion,
+    BLOCK_FILE_MAGIC, Block, BlockFileError, Hash, Header, HistoryId, Rules, StateVersion,
     limits::MAX_BLOCK_BYTES,
 };
 
 use super::{
-    BlockLog, BlockLogError, append_extension,
+    BlockLog, BlockLogError,
     checksums::{BlockEntry, ResultEntry},
     contents::{
-        begins_with_height, has_later_block, has_unwritten_sector, has_valid_signatures,
-        is_incomplete_block, needs_rules_2,
+        begins_with_height, has_damaged_recipient, has_later_block, has_unwritten_sector,
+        has_valid_signatures, is_incomplete_block, needs_rules_2, trim_unwritten_sectors,
     },
     reader::{LogReader, open_reader},
     store_copy,
@@ -25,6 +25,7 @@ const FIRST_OFFSET: u64 = BLOCK_FILE_MAGIC.len() as u64;
 
 /// The cluster that a log must continue.
 pub(crate) struct ClusterState {
+    pub(crate) history_id: HistoryId,
     pub(crate) committed: Header,
     pub(crate) base: Header,
     pub(crate) rules: Rules,
@@ -43,7 +44,10 @@ impl ClusterState {
     ) -> Option<RangeInclusive<u64>> {
         let committed_height = self.committed.version.height;
         let is_disputed = match *error {
-            BlockLogError::OtherLineage { .. } => true,
+            BlockLogError::OtherLineage { .. }
+            | BlockLogError::Damaged(
+                BlockFileError::InvalidBlock { .. } | BlockFileError::HeightGap { .. },
+            ) => true,
             BlockLogError::ChecksumMismatch(height) => height < committed_height,
             _ => false,
         };
@@ -54,17 +58,17 @@ impl ClusterState {
 }
 
 /// The position after the blocks that have passed their checks.
-struct Scan {
-    reader: LogReader,
+pub(super) struct Scan {
+    pub(super) reader: LogReader,
     height: u64,
-    end_offset: u64,
+    pub(super) end_offset: u64,
     last_block: Option<Block>,
     /// The entries that the checksum file lacks, by height.
-    new_entries: Vec<(u64, BlockEntry)>,
+    pub(super) new_entries: Vec<(u64, BlockEntry)>,
 }
 
 impl Scan {
-    fn accept_block(&mut self, block: Block) {
+    pub(super) fn accept_block(&mut self, block: Block) {
         (self.height, self.end_offset) = (block.context().height, self.reader.offset());
         self.last_block = Some(block);
     }
@@ -98,22 +102,13 @@ impl BlockLog {
             return Err(BlockLogError::LostBlock(scan.height + 1));
         }
         if let Some(defect) = defect {
-            let is_all_recorded = match &scan.last_block {
-                // An append that has lost the sector of its batch count begins like an empty block.
-                Some(block) if block.transaction_count() == 0 => {
-                    recorded_height >= Some(scan.height - 1)
-                }
-                Some(_) => recorded_height == Some(scan.height),
-                None => self.checksums.has_header(),
-            };
-            // A block is appended only after its parent has committed. On a cluster that lacks the
-            // parent, the block may instead be a committed one that is damaged.
-            let is_append_possible = recorded_height.is_none_or(|it| it <= committed_height);
-            self.remove_tail(&scan, defect, is_all_recorded && is_append_possible)?;
+            let loss = self.bound_power_loss(&scan, cluster, recorded_height);
+            self.remove_tail(&scan, defect, loss)?;
         }
         if recorded_height.is_none() {
             self.checksums.reset(first_height)?;
         }
+        self.checksums.write_header(cluster.history_id)?;
         self.store_entries(&scan, cluster)?;
         self.last_result_height = self.find_recorded_result(0..=u64::MAX)?.unwrap_or(0);
         self.end_offset = scan.end_offset;
@@ -127,60 +122,6 @@ impl BlockLog {
             self.blocks.read_at(FIRST_OFFSET, &mut bytes)?;
         }
         Ok(u64::from_le_bytes(bytes))
-    }
-
-    /// Reads up to the cluster's last block. Returns whether the lineage proves the log's chain.
-    fn check_committed(
-        &self,
-        scan: &mut Scan,
-        cluster: &ClusterState,
-        first_height: u64,
-    ) -> Result<bool, BlockLogError> {
-        let committed = &cluster.committed;
-        let committed_height = committed.version.height;
-        let mut version = cluster.ancestor.filter(|it| it.height + 1 >= first_height);
-        let start_height = version.map_or(committed_height, |it| it.height + 1);
-        // The last block that differs from the cluster's, until an equal one with transactions shows
-        // that it is damaged, and not of another chain.
-        let mut differing_height = None;
-        for height in start_height.min(committed_height)..=committed_height {
-            let block = scan.reader.find_block(|it| it == height)?;
-            let block = block.ok_or(BlockLogError::MissingBlock(committed_height))?;
-            let mut entry = BlockEntry::new(&block, scan.reader.offset());
-            match cluster.block_hashes.get(&height) {
-                Some(&block_hash) if block_hash != entry.block_hash => {
-                    tracing::warn!(height, "a block of the log differs from the committed one");
-                    // With the cluster's hash as its checksum, a rebuild refuses the block.
-                    (entry.block_hash, differing_height) = (block_hash, Some(height));
-                }
-                _ if block.transaction_count() > 0 => differing_height = None,
-                _ => {}
-            }
-            match self.checksums.read_block(height)? {
-                Some(recorded) if recorded != entry => {
-                    return Err(BlockLogError::ChecksumMismatch(height));
-                }
-                Some(_) => {}
-                None => scan.new_entries.push((height, entry)),
-            }
-            if height == committed_height && entry.block_hash != committed.block_hash {
-                return Err(BlockLogError::OtherChain(height));
-            }
-            if let Some(version) = version.as_mut().filter(|it| it.height < height) {
-                *version = version.derive_child(&entry.block_hash);
-            }
-            scan.accept_block(block);
-        }
-        if let Some(height) = differing_height {
-            return Err(BlockLogError::OtherChain(height));
-        }
-        match version {
-            Some(version) if version != committed.version => Err(BlockLogError::OtherLineage {
-                first_height: start_height,
-                last_height: committed_height,
-            }),
-            _ => Ok(version.is_some()),
-        }
     }
 
     /// Reads the remaining blocks up to the end of the file, or up to the returned defect.
@@ -208,8 +149,12 @@ impl BlockLog {
                     return Err(BlockLogError::ChecksumMismatch(height));
                 }
                 Some(_) => {}
-                None if has_valid_signatures(&block) => scan.new_entries.push((height, entry)),
-                None => return Ok(Some(Defect::Signature)),
+                None if !has_valid_signatures(&block) => return Ok(Some(Defect::Signature)),
+                None if (scan.last_block.iter()).any(|it| has_damaged_recipient(&block, it)) => {
+                    let cause = "its fee recipient and its parent's differ in only a part of their bytes; if both are right, commit the file with `kiroa submit` first";
+                    return Ok(Some(Defect::Framing(cause.to_owned())));
+                }
+                None => scan.new_entries.push((height, entry)),
             }
             if !is_proven && block.transaction_count() > 0 {
                 return Err(BlockLogError::UnprovenChain(height));
@@ -229,26 +174,68 @@ impl BlockLog {
         }
     }
 
-    /// Moves the bytes after `scan` to another file if they are one interrupted append. If
-    /// `may_be_torn`, any of its sectors may be missing; otherwise, only its last ones. The
-    /// checksums may be an earlier copy than the blocks, so they alone prove no interruption.
+    /// Returns which zeros after `scan` can be unwritten sectors. The checksums may be an earlier copy
+    /// than the blocks, so they alone prove no interruption. But a block is appended only after its
+    /// parent has committed, and is submitted only once it is durable. So a block is uncommitted if
+    /// the cluster for which it was appended is at its parent; any other cluster may just lack it.
+    fn bound_power_loss(
+        &self,
+        scan: &Scan,
+        cluster: &ClusterState,
+        recorded_height: Option<u64>,
+    ) -> SectorLoss {
+        let committed_height = cluster.committed.version.height;
+        let Some(history_id) = self.checksums.get_history_id() else {
+            let has_committed_parent =
+                scan.height == committed_height && cluster.committed != cluster.base;
+            return match has_committed_parent {
+                true => SectorLoss::Last,
+                false => SectorLoss::None,
+            };
+        };
+        if history_id != cluster.history_id || recorded_height > Some(committed_height) {
+            return SectorLoss::None;
+        }
+        let is_all_recorded = match &scan.last_block {
+            // An append that has lost the sector of its batch count begins like an empty block.
+            Some(block) if block.transaction_count() == 0 => {
+                recorded_height >= Some(scan.height - 1)
+            }
+            Some(_) => recorded_height == Some(scan.height),
+            None => true,
+        };
+        match is_all_recorded {
+            true => SectorLoss::Any,
+            false if scan.height == committed_height => SectorLoss::Last,
+            false => SectorLoss::None,
+        }
+    }
+
+    /// Moves the bytes after `scan` to another file if they are only zeros, or one append that was
+    /// cut short or has the sectors of `loss` missing.
     fn remove_tail(
         &self,
         scan: &Scan,
         defect: Defect,
-        may_be_torn: bool,
+        loss: SectorLoss,
     ) -> Result<(), BlockLogError> {
         let (height, offset, length) =
             (scan.height + 1, scan.end_offset, self.blocks.get_length()?);
         let mut tail = vec![0; (length - offset).min(MAX_BLOCK_BYTES as u64) as usize];
         self.blocks.read_at(offset, &mut tail)?;
         let has_successor = matches!(defect, Defect::Signature) && scan.reader.offset() < length;
-        let is_torn_block =
-            may_be_torn && has_unwritten_sector(&tail, offset) && !has_later_block(&tail, height);
+        let is_torn_block = loss == SectorLoss::Any
+            && has_unwritten_sector(&tail, offset)
+            && !has_later_block(&tail, height);
+        let written = trim_unwritten_sectors(&tail, offset);
+        let is_cut_short = match loss {
+            SectorLoss::None => written.is_empty() || is_incomplete_block(&tail),
+            SectorLoss::Last | SectorLoss::Any => is_incomplete_block(written),
+        };
         let is_interrupted_append = tail.len() as u64 == length - offset
             && !has_successor
             && begins_with_height(&tail, height)
-            && (is_torn_block || is_incomplete_block(&tail, offset));
+            && (is_torn_block || is_cut_short);
         if !is_interrupted_append {
             return Err(match defect {
                 Defect::Framing(cause) => BlockLogError::InvalidTail {
@@ -259,8 +246,7 @@ impl BlockLog {
                 Defect::Signature => BlockLogError::InvalidSignature { height, offset },
             });
         }
-        let copy_path = append_extension(&self.path, &format!("removed-{offset}"));
-        store_copy(&tail[..], &copy_path)?;
+        let copy_path = store_copy(&tail[..], &self.path, &format!("removed-{offset}"))?;
         let copy = copy_path.display();
         tracing::warn!(offset, %copy, "removing the incomplete last block of the log");
         self.blocks.set_length(offset)?;
@@ -301,4 +287,12 @@ impl BlockLog {
 enum Defect {
     Framing(String),
     Signature,
+}
+
+/// The sectors of the last append that a power loss may have left unwritten.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SectorLoss {
+    None,
+    Last,
+    Any,
 }

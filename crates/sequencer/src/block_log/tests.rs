@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, fs};
 
 use kiroa_ledger::{Operation, Output, SigningKey, TransactionBody, encode_timestamp};
 use kiroa_storage::{Disk, MemoryDisk};
-use kiroa_types::{BlockContext, Header, StateVersion, encode_batch};
+use kiroa_types::{BlockContext, Header, HistoryId, StateVersion, encode_batch};
 use tempfile::TempDir;
 
 use super::*;
@@ -57,6 +57,7 @@ struct Cluster {
     headers: Vec<Header>,
     rules: Rules,
     genesis: Option<StateVersion>,
+    history_id: HistoryId,
 }
 
 impl Cluster {
@@ -65,6 +66,7 @@ impl Cluster {
             headers: vec![Header::from_genesis_root(Hash([3; 32]))],
             rules: Rules::default(),
             genesis: None,
+            history_id: HistoryId(Hash([1; 32])),
         };
         blocks.iter().for_each(|it| cluster.commit_block(it));
         cluster
@@ -75,6 +77,7 @@ impl Cluster {
         let mut cluster = Self::new(blocks);
         cluster.genesis = has_genesis.then_some(cluster.headers[0].version);
         cluster.headers.drain(..blocks.len());
+        cluster.history_id = HistoryId(Hash([2; 32]));
         cluster
     }
 
@@ -84,6 +87,7 @@ impl Cluster {
 
     fn get_state(&self) -> ClusterState {
         ClusterState {
+            history_id: self.history_id,
             committed: self.get_header(),
             base: self.headers[0],
             rules: self.rules.clone(),
@@ -560,4 +564,106 @@ fn damaged_committed_block_without_a_checksum_stops_only_a_rebuild() {
     let foreign = Fixture::new(&encode_blocks(&create_chain(&[1, 2, 0, 1])));
     let error = foreign.assert_refused(&Cluster::new(&blocks[..3]));
     assert!(matches!(error, BlockLogError::OtherChain(2)));
+}
+
+#[test]
+fn zeroed_sector_is_damage_for_another_cluster_at_the_parent() {
+    let blocks = create_chain(&[9, 9]);
+    for parent_height in [0, 1] {
+        let (committed, bytes) = (
+            &blocks[..parent_height],
+            encode_blocks(&blocks[..=parent_height]),
+        );
+        let fixture = Fixture::with_commits(&mut Cluster::new(&[]), committed);
+        let (start, checksums) = (
+            encode_blocks(committed).len(),
+            fixture.read_file(CHECKSUM_NAME),
+        );
+        for sector in start / 512 + 1..bytes.len().div_ceil(512) {
+            let mut damaged = bytes.clone();
+            damaged[sector * 512..bytes.len().min(sector * 512 + 512)].fill(0);
+            for checksums in [&checksums[..], &[]] {
+                fixture.replace_files(&damaged, checksums);
+                fixture.assert_refused(&Cluster::restore(committed, true));
+            }
+        }
+    }
+}
+
+#[test]
+fn flipped_bit_in_a_fee_recipient_is_refused_without_checksums() {
+    let blocks = create_chain(&[1, 0, 2]);
+    let (bytes, fixture) = (encode_blocks(&blocks), Fixture::new(&[]));
+    let starts = (0..blocks.len()).map(|count| encode_blocks(&blocks[..count]).len());
+    for offset in starts.flat_map(|start| start + 8..start + 40) {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1 << (offset % 8);
+        fixture.replace_files(&damaged, &[]);
+        fixture.assert_refused(&Cluster::new(&[]));
+    }
+    let mut changed = bytes;
+    changed[16..48].copy_from_slice(SigningKey::from_seed([7; 32]).address());
+    fixture.replace_files(&changed, &[]);
+    fixture.run_sequencer(&mut Cluster::new(&[]), &[]).unwrap();
+}
+
+/// Each damaged file equals one that another run of the sequencer writes.
+#[test]
+#[should_panic(expected = "accepted [true, true]")]
+fn lost_last_block_or_damaged_timestamp_is_refused_without_checksums() {
+    let blocks =
+        [1, 2].map(|height| create_block(height, &[encode_timestamp(height << 10).to_vec()]));
+    let mut other_time = encode_blocks(&blocks);
+    *other_time.iter_mut().nth_back(7).unwrap() ^= 1;
+    let is_accepted = [encode_blocks(&blocks[..1]), other_time].map(|bytes| {
+        let mut cluster = Cluster::new(&[]);
+        cluster.rules = "2".parse().unwrap();
+        Fixture::new(&bytes)
+            .run_sequencer(&mut cluster, &[])
+            .is_ok()
+    });
+    assert!(!is_accepted.contains(&true), "accepted {is_accepted:?}");
+}
+
+#[test]
+fn damage_to_an_old_committed_block_stops_only_a_rebuild() {
+    let blocks = create_chain(&[1, 0, 9, 0, 1]);
+    let fixture = Fixture::with_commits(&mut Cluster::new(&[]), &blocks[..4]);
+    let (bytes, checksums) = (
+        encode_blocks(&blocks[..4]),
+        fixture.read_file(CHECKSUM_NAME),
+    );
+    // Without its first height, a file could also be one that begins after a restore.
+    let offsets = BLOCK_FILE_MAGIC.len() + 8..encode_blocks(&blocks[..3]).len();
+    let flips = offsets.map(|offset| {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1 << (offset % 8);
+        (offset, damaged)
+    });
+    let mut zeroed = bytes.clone();
+    zeroed[128..640].fill(0);
+    for (offset, damaged) in flips.chain([(128, zeroed)]) {
+        for checksums in [&checksums[..], &[]] {
+            fixture.replace_files(&damaged, checksums);
+            let mut cluster = Cluster::new(&blocks[..4]);
+            for new_blocks in [&[], &blocks[..], &[]] {
+                let result = fixture.run_sequencer(&mut cluster, new_blocks);
+                assert!(result.is_ok(), "offset {offset}: {result:?}");
+            }
+            assert_eq!(cluster.headers, Cluster::new(&blocks).headers);
+            fixture.assert_refused(&Cluster::new(&[]));
+        }
+    }
+}
+
+#[test]
+fn failed_copy_leaves_nothing_and_no_copy_changes_an_earlier_one() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join(BLOCK_NAME);
+    let unreadable = File::open(directory.path()).unwrap();
+    store_copy((&b"part"[..]).chain(unreadable), &path, "removed-8").unwrap_err();
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    let contents = [b"first", b"other"];
+    let paths = contents.map(|it| store_copy(&it[..], &path, "removed-8").unwrap());
+    assert_eq!(paths.map(|it| fs::read(it).unwrap()), contents);
 }

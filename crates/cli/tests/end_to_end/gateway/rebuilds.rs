@@ -7,12 +7,13 @@ use std::{
 };
 
 use kiroa_config::{Cluster, PortReservation};
-use kiroa_gateway::TransactionReport;
+use kiroa_gateway::{TransactionReport, TransactionState};
 use kiroa_ledger::TransactionBody;
 use kiroa_types::{Block, BlockContext, encode_batch};
+use rustix::process::Signal;
 use tokio::task::block_in_place;
 
-use super::network::{BALANCE, Devnet, Wallets, compute_id, create_genesis};
+use super::network::{BALANCE, Devnet, Wallets, compute_id, create_genesis, send_signal};
 use crate::fixture::{
     POLL_INTERVAL, Process, THREAD_FLAGS, TIMEOUT, assert_refused, encode_block_file,
     run_successfully,
@@ -182,6 +183,184 @@ async fn restore_brings_back_the_state_the_blocks_and_the_index() {
     restore_network(&devnet, &[]);
     assert_refused(&mut devnet.create_command(), "blocks.bin");
     assert!(!devnet.get_path("blocks.bin").exists());
+}
+
+fn back_up_network(devnet: &Devnet) {
+    run_successfully(&mut devnet.create_tool("backup --dir network --to backup --once"));
+}
+
+#[tokio::test]
+async fn restored_devnet_stores_no_genesis_that_it_cannot_check() {
+    let (mut devnet, payment) = (Devnet::start(""), Wallets::new(2).sign_payment(0, 1, 0, 5));
+    let report = devnet.commit_one(&payment).await;
+    back_up_network(&devnet);
+    devnet.stop();
+    restore_network(&devnet, &[]);
+    fs::write(devnet.get_path("blocks.bin"), b"").unwrap();
+    let (root, mut foreign) = (devnet.directory.path(), create_genesis());
+    foreign["min_fee"] = 2.into();
+    for genesis in [foreign, create_genesis()] {
+        fs::write(root.join("genesis.json"), genesis.to_string()).unwrap();
+        assert_refused(
+            &mut devnet.create_command(),
+            "blocks.bin lacks an intact block",
+        );
+        assert!(!devnet.get_path("genesis.json").exists());
+    }
+    fs::rename(root.join("old/blocks.bin"), devnet.get_path("blocks.bin")).unwrap();
+    devnet.restart();
+    assert_reports(&devnet, &[payment], &[report]).await;
+}
+
+/// Halts the stopped `devnet` at `height` from its next start on, or ends the halt.
+fn set_halt_height(devnet: &Devnet, height: Option<u64>) {
+    let path = devnet.get_path("cluster.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let text = text
+        .split("\n[tuning.coordinator]\nhalt_height")
+        .next()
+        .unwrap();
+    let tuning = height.map(|it| format!("\n[tuning.coordinator]\nhalt_height = {it}\n"));
+    fs::write(&path, text.to_owned() + &tuning.unwrap_or_default()).unwrap();
+}
+
+#[tokio::test]
+async fn halted_devnet_serves_and_continues_when_its_coordinator_restarts_without_the_halt() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let payments = [0, 1].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    let report = devnet.commit_one(&payments[0]).await;
+    devnet.stop();
+    set_halt_height(&devnet, Some(devnet.log_block(&[]) - 1));
+    devnet.restart();
+    assert_eq!(devnet.look_up(&payments[0]).await, report);
+    assert_eq!(
+        devnet.submit_one(&payments[1]).await.state,
+        TransactionState::Pending
+    );
+    let sequencer_id = devnet.find_process("sequencer");
+    set_halt_height(&devnet, None);
+    send_signal(&devnet.find_process("coordinator-0"), Signal::KILL);
+    assert_eq!(devnet.commit_one(&payments[1]).await.status, Some(0));
+    assert_eq!(devnet.find_process("sequencer"), sequencer_id);
+}
+
+/// The checksums were copied before the last block, which may have committed since.
+#[tokio::test]
+async fn new_or_restored_cluster_refuses_a_last_block_with_a_zeroed_sector() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    devnet.commit_one(&wallets.sign_payment(0, 1, 0, 5)).await;
+    devnet.stop();
+    // The halt keeps the backup at the block that is the last one now.
+    let (path, mut blocks) = (devnet.get_path("blocks.bin"), devnet.read_blocks());
+    let parent_height = blocks.len() as u64;
+    set_halt_height(&devnet, Some(parent_height));
+    devnet.restart();
+    back_up_network(&devnet);
+    devnet.stop();
+    let checksum_path = devnet.get_path("blocks.bin.checksums");
+    let mut checksums = fs::read(&checksum_path).unwrap();
+    checksums.truncate(64 + 128 * blocks.len());
+    let payments = Vec::from_iter((1..41).map(|nonce| wallets.sign_payment(0, 1, nonce, 5)));
+    let context = BlockContext {
+        height: parent_height + 1,
+        fee_recipient: [0; 32],
+    };
+    blocks.push(Block::from_batches(context, &[encode_batch(&payments)]).unwrap());
+    let mut bytes = encode_block_file(&blocks);
+    let offset = (bytes.len() / 512 - 4) * 512;
+    bytes[offset..offset + 512].fill(0);
+    restore_network(&devnet, &[]);
+    for _cluster in ["restored at the parent", "new"] {
+        fs::write(&path, &bytes).unwrap();
+        fs::write(&checksum_path, &checksums).unwrap();
+        let expected = format!("blocks.bin: its block of height {}", context.height);
+        assert_refused(&mut devnet.create_command(), &expected);
+        assert_eq!(fs::read(&path).unwrap(), bytes);
+        remove_files_except(&devnet, &[]);
+    }
+}
+
+#[tokio::test]
+async fn network_starts_with_a_damaged_length_in_its_last_payment_with_or_without_checksums() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let payments = [0, 1, 2].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    let path = devnet.get_path("blocks.bin");
+    // The length of the batch, and that of the transaction.
+    for (nonce, distance) in [(0, 12), (1, 4)] {
+        let height = devnet.commit_one(&payments[nonce]).await.height;
+        let deadline = Instant::now() + TIMEOUT;
+        while devnet.client.get_status().await.map(|it| it.height).ok() <= height {
+            assert!(Instant::now() < deadline, "no later block is indexed");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        devnet.stop();
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = bytes
+            .windows(payments[nonce].len())
+            .position(|it| it == payments[nonce]);
+        bytes[offset.unwrap() - distance] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        if nonce == 1 {
+            fs::remove_file(devnet.get_path("blocks.bin.checksums")).unwrap();
+        }
+        devnet.restart();
+    }
+    assert_eq!(devnet.commit_one(&payments[2]).await.status, Some(0));
+}
+
+/// The sequencer refuses the file, and its cluster stays at the genesis.
+#[tokio::test]
+async fn gateway_of_a_rebuild_does_not_serve_the_genesis_if_block_1_is_damaged() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    devnet.commit_one(&wallets.sign_payment(0, 1, 0, 5)).await;
+    devnet.stop();
+    remove_files_except(&devnet, &["blocks.bin", "blocks.bin.checksums"]);
+    let mut bytes = fs::read(devnet.get_path("blocks.bin")).unwrap();
+    // The highest byte of the batch count.
+    bytes[51] ^= 1;
+    fs::write(devnet.get_path("blocks.bin"), bytes).unwrap();
+    let mut command = devnet.create_command();
+    let refusal = tokio::task::spawn_blocking(move || assert_refused(&mut command, "blocks.bin"));
+    while !refusal.is_finished() {
+        let account = devnet
+            .client
+            .get_account(wallets.get_address(1), None)
+            .await;
+        assert!(account.is_err(), "{account:?}");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    refusal.await.unwrap();
+}
+
+#[tokio::test]
+async fn each_damaged_file_of_the_sequencer_gives_the_same_answers_or_is_named() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let (mut payments, mut reports) = (Vec::new(), Vec::new());
+    let faults: [fn(&mut Vec<u8>); 2] = [
+        |bytes| bytes.fill(0),
+        |bytes| bytes.truncate(bytes.len() / 2),
+    ];
+    for name in ["blocks.bin", "blocks.bin.checksums", "mempool.port"] {
+        for damage in faults {
+            payments.push(wallets.sign_payment(0, 1, payments.len() as u64, 5));
+            reports.push(devnet.commit_one(payments.last().unwrap()).await);
+            devnet.stop();
+            let (path, intact) = (
+                devnet.get_path(name),
+                fs::read(devnet.get_path(name)).unwrap(),
+            );
+            let mut bytes = intact.clone();
+            damage(&mut bytes);
+            fs::write(&path, &bytes).unwrap();
+            if name == "blocks.bin" {
+                assert_refused(&mut devnet.create_command(), "network/blocks.bin");
+                assert_eq!(fs::read(&path).unwrap(), bytes);
+                fs::write(&path, intact).unwrap();
+            }
+            devnet.restart();
+            assert_reports(&devnet, &payments, &reports).await;
+        }
+    }
 }
 
 #[tokio::test]
