@@ -1,8 +1,7 @@
-# A disk that hangs during a replay keeps its vote
+# A disk that hung during a replay kept its vote
 
-- **Open.** Found by a model-run test of the core, on the release program of `71430b70`. No fix has been tried.
-- **Symptom.** A demoted replica returns, is promoted at once, and its disk hangs while it replays the fetched blocks. It stayed `voting`, over 150 blocks behind, for the 30 s observed, and the status called the partition redundant.
-- **Cause.** `Log::begin_external_append` (`crates/state-service/src/log.rs`) leaves `started_at` as `None`, so `is_stalled` is never true, and no probe runs.
-- **Same mistake,** from reading. An empty voter has no `Log`, so a disk that hangs during its copy is never reported.
-- **Suggested fix.** Time the replay's appends and syncs, or report a replay without progress. One measure of progress would also cover hung reads and a hung load.
-- **Test.** `tests/known_issues/scripts/history/disk_that_hangs_during_replay_keeps_its_vote.py`, with up to 15 trials: 3 of 3 runs; its control 0 of 3.
+- **Found by** a model-run test of the core, on the release program of `71430b70`.
+- **Symptom.** A demoted replica returned, was promoted at once, and its disk hung while it replayed the fetched blocks. It stayed `voting`, over 150 blocks behind, and the status called the partition redundant.
+- **Cause.** A replay may take any time, so `Log::is_stalled` ignored it, and no probe ran. An empty voter has no `Log` at all.
+- **Fix.** [One measure of progress](f125-voters-are-judged-by-progress.md). A replay advances while its log grows.
+- **Test.** `replica_is_not_ready_during_its_replay_and_is_stalled_if_that_hangs`, and the second case of `replica_whose_reads_replay_or_load_hang_is_demoted_so_that_a_second_one_may_restart`.

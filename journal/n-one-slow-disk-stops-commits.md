@@ -9,6 +9,6 @@ reports for a shared queue, and waited too.
 **Fix.** A read that has taken 1 s and four times as long as the shard's recent answers may ask each other replica once, without credit. If all disks are slow, the recent answers are too,
 so only the first such block repeats its reads, at most once for each replica.
 
-**Left open.** The leader still has one measure of disk progress for all replicas, so its status names no stall while any disk advances.
+The leader now [measures each replica's disk](n-any-disk-hides-a-stall.md).
 
 **Test.** `read_at_the_only_slow_replica_is_hedged_without_credit_unless_all_reads_take_as_long`.

@@ -4,10 +4,8 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The core
 
-- A replica that was paused beyond the log's retention is promoted at once, and is `voting` and ready during its whole copy of the state. `cluster wait` then succeeds, and the next stop stalls commits.
 - A learner that cannot advance answers `NotCaughtUp`, so `find_refusal` gives `timeout` instead of `not_retained`.
 - A candidate or an adopting leader never withholds its lease. One with an older `cluster.toml` that loses a voter during its election may block the standby.
-- A replica that crashes more often than every 2 s is never demoted, and no spare replaces it.
 - Not tried: mixed builds, `[zones]` on separate hosts, and toggling the feed during a history.
 
 ## The clients and the gateway

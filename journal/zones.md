@@ -22,6 +22,4 @@ partition in one zone, and nothing said so. Replacing a host took one `cluster m
 - **A move records its successor.** A repeated `cluster move` used to infer it as the highest later replica at that
   host, which is another move's when two replicas of a partition share a host.
 
-## Not done
-
-The leader takes the first responsive spare, whatever its zone.
+The leader [selects spares and leaving voters by zone](f130-changes-select-unusable-voters.md).

@@ -33,24 +33,13 @@ SLOW_SCRIPTS = [
 # As those, but their issues are fixed, so they must pass.
 FIXED_SLOW_SCRIPTS = ["gateway/concurrent_batches_never_commit"]
 OTHER_SCRIPTS = [
-    "history/crash_loop_restarts_wait_for_silent_shard",
-    "history/disk_that_hangs_during_replay_keeps_its_vote",
-    "history/emptied_voter_stops_commits_for_its_whole_copy",
-    "history/remove_promotes_lost_spare",
-    "history/replica_restart_loses_proposals",
     "history/split_drops_retained_versions",
-    "membership/decrease_selects_voter_with_higher_min_tolerance",
-    "membership/leader_with_older_config_demotes_nobody",
-    "membership/move_stalls_blocks_until_shards_have_the_change",
-    "membership/overlapping_moves_put_majority_in_one_zone",
     "membership/recover_hangs_while_peers_refuse",
     "membership/recover_refuses_partition_with_older_survivor",
-    "membership/replica_with_hung_load_is_never_demoted",
     "membership/split_drops_proofs_of_retained_heights",
     "membership/split_with_lagging_children_never_ends",
     "membership/up_never_restarts_emptied_parent",
     "storage/large_block_exceeds_memory_limit",
-    "storage/replica_with_hung_reads_keeps_its_vote",
     "storage/transfer_on_slow_link_repeats_its_pieces",
 ]
 

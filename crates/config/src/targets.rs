@@ -1,6 +1,6 @@
 //! The `[[targets]]` tables of `cluster.toml`, which name the replicas of each partition.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kiroa_types::{ClusterMembers, NodeId, PartitionId, PartitionTarget, Topology, VoterSet};
 use serde::{Deserialize, Serialize};
@@ -53,10 +53,14 @@ impl ClusterConfig {
             .chain(&table.leaving);
         let locate_replica = |&replica: &u16| {
             let host = &self.nodes.get(&NodeId::State { partition, replica })?.host;
-            Some((
+            Some((replica, host.clone()))
+        };
+        let hosts = BTreeMap::from_iter(indexes.filter_map(locate_replica));
+        let get_zone = |(&replica, host): (&u16, &String)| {
+            (
                 replica,
                 self.zones.get_zone(host).unwrap_or(host).to_owned(),
-            ))
+            )
         };
         // A removal under protocol 6 has no entry, and may be as late as this revision (P3).
         let upper_bounds = table.leaving.iter().map(|&it| (it, self.revision));
@@ -65,7 +69,8 @@ impl ClusterConfig {
             spares: table.spares.clone(),
             leaving: table.leaving.clone(),
             removal_revisions: upper_bounds.chain(table.removals.clone()).collect(),
-            zones: indexes.filter_map(locate_replica).collect(),
+            zones: hosts.iter().map(get_zone).collect(),
+            hosts,
             is_recovered: self.get_recovered_history_id().is_some(),
         }
     }

@@ -16,7 +16,7 @@ use crate::{
     divergence::DivergenceState,
     history::History,
     receipt_requests::ReceiptRequests,
-    replicas::{Replica, Replicas, has_state},
+    replicas::{Partition, Replica, Replicas, has_state},
 };
 
 /// What a majority of every partition must have done with a version.
@@ -87,10 +87,7 @@ pub(crate) fn list_unlogged_replicas(
     epoch: u64,
     session: &SessionId,
 ) -> Vec<NodeId> {
-    let is_durable = |replica: &Replica| {
-        let report = replica.find_report(epoch, session);
-        report.is_some_and(|report| report.is_durable && report.outcome.is_some())
-    };
+    let is_durable = |replica: &Replica| has_logged(replica, epoch, session);
     replicas
         .iter_partitions()
         .filter(|partition| !partition.has_majority(is_durable))
@@ -98,6 +95,12 @@ pub(crate) fn list_unlogged_replicas(
         .filter(|replica| !is_durable(replica))
         .map(Replica::node)
         .collect()
+}
+
+/// Returns whether `replica` has hashed and synced `session` in `epoch`.
+pub(crate) fn has_logged(replica: &Replica, epoch: u64, session: &SessionId) -> bool {
+    let report = replica.find_report(epoch, session);
+    report.is_some_and(|report| report.is_durable && report.outcome.is_some())
 }
 
 /// The committed chain, as far as this coordinator knows it.
@@ -290,7 +293,12 @@ impl Commits {
         epoch: u64,
         session: SessionId,
     ) -> bool {
-        if self.is_paused || session.base_version != self.history.committed().version {
+        if self.is_paused
+            || !replicas
+                .iter_partitions()
+                .all(Partition::is_record_applicable)
+            || session.base_version != self.history.committed().version
+        {
             return false;
         }
         let Some((result, roots)) =

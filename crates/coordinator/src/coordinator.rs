@@ -263,9 +263,10 @@ impl Coordinator {
         );
         self.election.observe_status(&status, height, sequence);
         (self.commits).observe_status(from, &mut status, self.election.is_leading());
-        self.replicas.record_status(from, status, sequence);
+        self.replicas.record_status(from, status, sequence, height);
         if let NodeId::State { partition, .. } = from
-            && self.election.is_active()
+            && self.election.is_leading()
+            && self.replicas.find_successor().is_none()
         {
             self.reconcile_membership(partition);
         }
@@ -273,7 +274,19 @@ impl Coordinator {
 
     /// Issues the next record of the partition with `index`, if one is due.
     fn reconcile_membership(&mut self, index: u16) {
+        // Only the promotion of a learner depends on the shards, and selecting them takes time.
+        let has_learner =
+            (self.replicas.iter_partitions()).any(|it| !it.record().learners.is_empty());
+        let shard_revision = has_learner.then(|| {
+            let shards = self.select_shards().shards.into_iter();
+            shards
+                .map(|it| self.health.get_config_revision(it))
+                .fold(u64::MAX, Ord::min)
+        });
         let context = &MembershipContext {
+            shard_revision: shard_revision.unwrap_or_default(),
+            is_adopting: !self.election.is_active(),
+            next_sequence: self.heartbeats.get_next_sequence(),
             now: self.now,
             committed_height: self.get_committed_height(),
             oldest_attempt_at: self.pipeline.find_oldest_attempt_start(),
@@ -284,7 +297,7 @@ impl Coordinator {
         let partition = &mut self.replicas.partitions_mut()[usize::from(index)];
         if let Some(record) = self.reconciler.poll_record(partition, context) {
             tracing::info!(partition = index, ?record, "issuing a membership record");
-            partition.set_record(record);
+            partition.issue_record(record);
             self.heartbeats.request_round(self.now);
         }
     }
@@ -361,7 +374,7 @@ impl Coordinator {
                 return Change::ReplicaStatus;
             }
             (NodeId::State { .. }, Message::DiskProgress) => {
-                self.pipeline.record_disk_progress(self.now);
+                self.pipeline.record_disk_progress(self.now, from);
                 return Change::Nothing;
             }
             (NodeId::Coordinator(sender), Message::Handover(message)) => {

@@ -1,5 +1,6 @@
 //! Changes each partition's record towards its configured target, by joint consensus.
 
+mod empty_voters;
 mod policy;
 
 use std::{
@@ -7,36 +8,33 @@ use std::{
     time::Duration,
 };
 
-use kiroa_protocol::Timestamp;
+use kiroa_protocol::{Timestamp, VotingStatus};
 use kiroa_types::{MembershipRecord, NodeId, VoterSet};
 
-use self::policy::{Readiness, select_next_set};
+use self::empty_voters::EmptyVoters;
+use self::policy::{Readiness, derive_target, select_next_set};
 use crate::{
     election::Admissions,
     replicas::{Partition, Replica, get_durable_height, has_log},
     timing::TIMING,
 };
 
-/// The state of an active leader, as a membership step needs it.
+/// The state of a leader, as a membership step needs it.
 pub(crate) struct MembershipContext<'a> {
     pub(crate) now: Timestamp,
+    /// Whether some partition has yet to sync the epoch's first record or its prefix.
+    pub(crate) is_adopting: bool,
+    /// A bound that all later heartbeats reach and no earlier one does.
+    pub(crate) next_sequence: u64,
     pub(crate) committed_height: u64,
     /// The start of the oldest live attempt of a final block.
     pub(crate) oldest_attempt_at: Option<Timestamp>,
     /// The revision of this coordinator's `cluster.toml`.
     pub(crate) config_revision: u64,
+    /// The lowest revision of `cluster.toml` among the shards that get work.
+    pub(crate) shard_revision: u64,
     pub(crate) admissions: &'a Admissions,
     pub(crate) is_leader_stopping: bool,
-}
-
-/// Returns whether a verified majority of each set has synced the leader's record.
-pub(crate) fn is_record_durable(partition: &Partition) -> bool {
-    let record = partition.record();
-    partition.has_majority(|replica| {
-        let status = replica.get_voting_status(record.epoch);
-        let synced = status.and_then(|status| status.record.as_ref());
-        synced.is_some_and(|synced| synced.sequence == record.sequence)
-    })
 }
 
 /// Returns whether the leader may tell replica `index` to exit: no later election can need it.
@@ -46,7 +44,7 @@ pub(crate) fn is_removal_durable(partition: &Partition, index: u16, config_revis
         && !record.is_member(index)
         // The record of a deposed leader can precede the addition of the replica.
         && record.config_revision >= config_revision
-        && is_record_durable(partition)
+        && partition.is_record_durable()
 }
 
 /// Returns whether a leader that stops now would leave behind an unfinished change, or a silent
@@ -56,18 +54,23 @@ pub(crate) fn is_change_pending(partition: &Partition, now: Timestamp) -> bool {
     let can_demote = |replica: &Replica| {
         let mut remainder = record.set.clone();
         remainder.voters.remove(&replica.index());
-        !is_responsive(replica, now) && remainder.is_valid()
+        !can_answer_election(replica, now) && remainder.is_valid()
     };
-    partition.has_majority(|it| is_responsive(it, now))
+    partition.has_majority(|it| can_answer_election(it, now))
         && (record.next_set.is_some()
-            || !is_record_durable(partition)
+            || !partition.is_record_durable()
             || partition.iter_voters().any(can_demote))
 }
 
-/// Returns whether `replica` answers heartbeats and its log makes progress.
+/// Returns whether `replica` answers heartbeats and makes progress.
 fn is_responsive(replica: &Replica, now: Timestamp) -> bool {
-    let status = replica.get_recent_status(now);
-    status.is_some_and(|status| !status.is_log_stalled)
+    replica.get_recent_status(now).is_some() && replica.is_advancing()
+}
+
+/// Returns whether a quorum could count `replica` now.
+fn can_answer_election(replica: &Replica, now: Timestamp) -> bool {
+    is_responsive(replica, now)
+        && (replica.status()).is_some_and(|it| it.voting_status != VotingStatus::Loading)
 }
 
 /// Returns whether `replica` delays a clean stop for a demotion.
@@ -94,9 +97,25 @@ fn prepare_clean_stops(
     members.extend(learners.into_iter().map(|it| (it, Readiness::Unavailable)));
 }
 
+/// Returns `current` with `next_set`, and with the other `members` as its learners.
+fn create_record(
+    current: &MembershipRecord,
+    next_set: Option<VoterSet>,
+    members: BTreeMap<u16, Readiness>,
+) -> MembershipRecord {
+    let mut record = MembershipRecord {
+        next_set,
+        ..current.clone()
+    };
+    record.learners = (members.into_keys().filter(|&it| !record.is_voter(it))).collect();
+    record
+}
+
 /// The measurements on which one epoch's membership changes depend.
 #[derive(Default)]
 pub(crate) struct Reconciler {
+    started_at: Option<Timestamp>,
+    empty_voters: EmptyVoters,
     /// For each configured replica, since when a majority of its partition has answered without
     /// interruption. An earlier silence may be the leader's own, or precede the replica's addition.
     observed_since: BTreeMap<NodeId, Timestamp>,
@@ -116,12 +135,19 @@ impl Reconciler {
         partition: &Partition,
         context: &MembershipContext<'_>,
     ) -> Option<MembershipRecord> {
-        self.record_measurements(partition, context);
-        // Every quorum of a replaced set must reveal a later record, so none is skipped (P3).
-        if !is_record_durable(partition) {
+        self.empty_voters.observe_record(partition, context);
+        let empty_voters = self.empty_voters.list_needed(partition, context);
+        // An adoption waits for no change, unless it would otherwise wait for a whole copy.
+        if context.is_adopting && empty_voters.is_empty() {
             return None;
         }
+        self.record_measurements(partition, context);
         let current = partition.record();
+        // Every quorum of a replaced set must reveal a later record, so none is skipped (P3).
+        let is_bound = |it: &Replica| it.has_synced(current) || empty_voters.contains(&it.index());
+        if !partition.has_majority(is_bound) {
+            return None;
+        }
         let mut record = match &current.next_set {
             Some(next_set) => MembershipRecord {
                 learners: &current.list_members() - &next_set.voters,
@@ -130,7 +156,9 @@ impl Reconciler {
                 ..*current
             },
             // An older target would revert the operator's last change.
-            None if context.config_revision < current.config_revision => return None,
+            None if context.config_revision < current.config_revision => {
+                self.plan_change_among_members(partition, context)
+            }
             None => self.plan_change(partition, context),
         };
         if record == *current {
@@ -147,6 +175,7 @@ impl Reconciler {
 
     fn record_measurements(&mut self, partition: &Partition, context: &MembershipContext<'_>) {
         let now = context.now;
+        self.started_at.get_or_insert(now);
         let is_connected = partition.has_majority(|it| it.get_recent_status(now).is_some());
         let recipients = partition.list_output_recipients(now).learners;
         for replica in partition.replicas() {
@@ -182,9 +211,7 @@ impl Reconciler {
     ) -> MembershipRecord {
         let (current, target) = (partition.record(), partition.target());
         let indexes = self.select_members(partition, context.now);
-        let rate_member = |index| (index, self.measure_readiness(partition, index, context));
-        let mut members = BTreeMap::from_iter(indexes.into_iter().map(rate_member));
-        prepare_clean_stops(partition, &mut members, context.now);
+        let mut members = self.rate_members(partition, indexes, context);
         // A leaving replica or a spare remains a learner while it may have to replace a voter.
         let is_verified = |index| members[index] >= Readiness::Verified;
         if current.set == target.set && target.set.voters.iter().all(is_verified) {
@@ -204,25 +231,50 @@ impl Reconciler {
             let status = replica.and_then(|replica| replica.get_recent_status(context.now));
             status.is_some_and(|status| status.min_tolerance > target.set.tolerance)
         };
+        let mut next_set = select_next_set(&current.set, &target.set, &members, target);
+        // A leaving replica takes the place of a silent one of the target.
         let is_decrease_deferred = target.set.tolerance < current.set.tolerance
-            && target.set.voters.iter().any(needs_higher_tolerance);
-        let target_set = match is_decrease_deferred {
-            true => &VoterSet {
+            && (next_set.iter().chain([&target.set]))
+                .any(|set| set.voters.iter().any(needs_higher_tolerance));
+        if is_decrease_deferred {
+            let deferred_target = VoterSet {
                 voters: members.keys().copied().collect(),
                 tolerance: current.set.tolerance,
-            },
-            false => &target.set,
-        };
-        let mut record = MembershipRecord {
+            };
+            next_set = select_next_set(&current.set, &deferred_target, &members, target);
+        }
+        MembershipRecord {
             config_revision: context.config_revision,
-            next_set: select_next_set(&current.set, target_set, &members),
-            ..current.clone()
-        };
-        record.learners = members
-            .into_keys()
-            .filter(|&it| !record.is_voter(it))
-            .collect();
-        record
+            ..create_record(current, next_set, members)
+        }
+    }
+
+    /// As [`Self::plan_change`], but only demotes and promotes the members of the record, and keeps its
+    /// revision.
+    fn plan_change_among_members(
+        &self,
+        partition: &Partition,
+        context: &MembershipContext<'_>,
+    ) -> MembershipRecord {
+        let current = partition.record();
+        let members = self.rate_members(partition, current.list_members(), context);
+        let target = derive_target(&current.set, &members);
+        let next_set = select_next_set(&current.set, &target, &members, partition.target());
+        create_record(current, next_set, members)
+    }
+
+    fn rate_members(
+        &self,
+        partition: &Partition,
+        indexes: BTreeSet<u16>,
+        context: &MembershipContext<'_>,
+    ) -> BTreeMap<u16, Readiness> {
+        let rate_member = |index| (index, self.measure_readiness(partition, index, context));
+        let mut members = BTreeMap::from_iter(indexes.into_iter().map(rate_member));
+        prepare_clean_stops(partition, &mut members, context.now);
+        let empty_voters = self.empty_voters.list_needed(partition, context);
+        members.extend(empty_voters.into_iter().map(|it| (it, Readiness::Empty)));
+        members
     }
 
     /// Returns the target's voters, the configured members of the record, and a spare for each
@@ -249,8 +301,8 @@ impl Reconciler {
             .filter(is_usable_spare)
             .map(Replica::index);
         while present.len() < target.set.voters.len()
-            && let Some(spare) =
-                target.select_spare(spares.clone().filter(|it| !present.contains(it)), &present)
+            && let Some(spare) = (spares.clone().filter(|it| !present.contains(it)))
+                .min_by_key(|&it| target.count_neighbors(it, &present))
         {
             present.insert(spare);
             members.insert(spare);
@@ -264,25 +316,33 @@ impl Reconciler {
         index: u16,
         context: &MembershipContext<'_>,
     ) -> Readiness {
+        // A node that is about to stop needs a demotion now.
+        let is_demotion_due = context.is_leader_stopping
+            || (partition.iter_voters()).any(|it| is_stopping(it, context.now));
+        let rate_absence = |is_lasting: bool| match is_lasting || is_demotion_due {
+            true => Readiness::Silent,
+            false => Readiness::Unavailable,
+        };
         let Some(replica) = partition.find_replica(index) else {
-            return Readiness::Silent;
+            // A publication that has reached the previous leader may still bring the address.
+            let is_awaited = context.config_revision < partition.record().config_revision
+                && self
+                    .started_at
+                    .is_some_and(|it| context.now < it + TIMING.demotion_timeout);
+            return rate_absence(!is_awaited);
         };
         // This silence is relative to a majority's, so the lag of the cluster does not add to it.
         if self.measure_silence(partition, replica, context.now) >= TIMING.demotion_timeout {
             return Readiness::Silent;
         }
-        let status = replica.get_recent_status(context.now);
-        let Some(status) = status.filter(|status| !status.is_log_stalled) else {
-            // A node that is about to stop needs the demotion now.
-            let is_demotion_due = context.is_leader_stopping
-                || partition
-                    .iter_voters()
-                    .any(|it| is_stopping(it, context.now));
-            return match is_demotion_due {
-                true => Readiness::Silent,
-                false => Readiness::Unavailable,
-            };
+        let status = replica.status();
+        let Some(status) = status.filter(|_| can_answer_election(replica, context.now)) else {
+            return rate_absence(false);
         };
+        // A shard without its address could neither read from it nor send it outputs.
+        if !partition.record().is_voter(index) && !replica.is_in_revision(context.shard_revision) {
+            return Readiness::Unavailable;
+        }
         if replica
             .get_voting_status(partition.record().epoch)
             .is_none()
@@ -293,7 +353,8 @@ impl Reconciler {
             };
         }
         // The age of the status is no lag, so a distant replica can catch up too.
-        let time = replica.responsive_at().saturating_sub(TIMING.max_voter_lag);
+        let time =
+            Duration::from_nanos(status.heartbeat.sequence).saturating_sub(TIMING.max_voter_lag);
         // A learner gets an earlier attempt's block only after its commit, which must not need it.
         let lacks_outputs = (self.recipient_since.get(&replica.node()))
             .is_some_and(|&since| context.oldest_attempt_at.is_some_and(|time| time <= since));
@@ -303,7 +364,7 @@ impl Reconciler {
         }
     }
 
-    /// Returns for how long a majority has answered heartbeats that `replica` has not.
+    /// Returns for how long a majority has shown progress while `replica` has not.
     fn measure_silence(
         &self,
         partition: &Partition,

@@ -1,17 +1,19 @@
 //! The latest status of every replica, and the record of every partition.
 
+mod liveness;
 mod partition;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use kiroa_protocol::{PartitionReplicas, ReplicaStatus, Timestamp, VersionReport, VotingStatus};
 use kiroa_types::{
-    ClusterMembers, LayoutPhase, NodeId, PartitionTarget, Partitioning, RecordPosition, SessionId,
-    StateVersion, Topology,
+    ClusterMembers, LayoutPhase, MembershipRecord, NodeId, PartitionTarget, Partitioning,
+    RecordPosition, SessionId, StateVersion, Topology,
 };
 
 pub(crate) use kiroa_types::QuorumBasis;
 
+use self::liveness::Liveness;
 pub(crate) use self::partition::{Partition, Quorum};
 use crate::{heartbeats::to_sequence, timing::TIMING};
 
@@ -19,11 +21,13 @@ use crate::{heartbeats::to_sequence, timing::TIMING};
 pub(crate) struct Replica {
     partition: u16,
     index: u16,
+    /// The first revision of `cluster.toml` in which this coordinator has seen it.
+    first_revision: Option<u64>,
     status: Option<ReplicaStatus>,
     is_reachable: bool,
     first_sequence: u64,
     promise_sequence: u64,
-    responsive_at: Timestamp,
+    liveness: Liveness,
     /// The time that its latest answer to a heartbeat took.
     answer_latency: Option<Duration>,
     overload_margin: Duration,
@@ -34,11 +38,12 @@ impl Replica {
         Self {
             partition,
             index,
+            first_revision: None,
             status: None,
             is_reachable: true,
             first_sequence: 0,
             promise_sequence: 0,
-            responsive_at: Timestamp::ZERO,
+            liveness: Liveness::default(),
             answer_latency: None,
             overload_margin: Duration::ZERO,
         }
@@ -55,9 +60,24 @@ impl Replica {
         self.index
     }
 
-    /// Returns the send time of the last heartbeat that it answered with a working disk.
+    /// Returns whether a `cluster.toml` with `revision` is known to have its address.
+    pub(crate) fn is_in_revision(&self, revision: u64) -> bool {
+        self.first_revision.is_none_or(|it| it <= revision)
+    }
+
+    /// Returns the send time of the last heartbeat that it answered while it made progress.
     pub(crate) fn responsive_at(&self) -> Timestamp {
-        self.responsive_at
+        self.liveness.responsive_at()
+    }
+
+    /// Returns whether its latest status shows progress.
+    pub(crate) fn is_advancing(&self) -> bool {
+        self.liveness.is_advancing()
+    }
+
+    /// Returns whether it is so far behind that commits would stop if they needed it.
+    pub(crate) fn is_lagging(&self) -> bool {
+        self.liveness.is_lagging()
     }
 
     pub(crate) fn status(&self) -> Option<&ReplicaStatus> {
@@ -101,6 +121,14 @@ impl Replica {
     pub(crate) fn get_voting_status(&self, epoch: u64) -> Option<&ReplicaStatus> {
         self.status()
             .filter(|status| is_verified(status) && status.get_log_epoch() == epoch)
+    }
+
+    /// Returns whether the replica is verified and has synced `record`.
+    pub(crate) fn has_synced(&self, record: &MembershipRecord) -> bool {
+        let synced = self
+            .get_voting_status(record.epoch)
+            .and_then(|it| it.record.as_ref());
+        synced.is_some_and(|synced| synced.sequence == record.sequence)
     }
 
     /// Returns the report on `session` from [`Self::get_voting_status`].
@@ -205,6 +233,9 @@ impl Replicas {
         self.config_sequence = to_sequence(now);
         for (partition, target) in self.partitions.iter_mut().zip(targets) {
             partition.set_target(target.clone());
+            for replica in partition.replicas_mut() {
+                replica.first_revision.get_or_insert(config_revision);
+            }
         }
     }
 
@@ -386,7 +417,10 @@ impl Replicas {
         node: NodeId,
         status: ReplicaStatus,
         next_sequence: u64,
+        committed_height: u64,
     ) {
+        let is_member = matches!(node, NodeId::State { partition, replica }
+            if self.get_partition(partition).iter().any(|it| it.index == replica));
         let Some(replica) = self.find_replica(node) else {
             return;
         };
@@ -403,9 +437,9 @@ impl Replicas {
         if replica.status.as_ref().map(get_promise) != Some(get_promise(&status)) {
             replica.promise_sequence = next_sequence;
         }
-        if !status.is_log_stalled {
-            replica.responsive_at = Duration::from_nanos(status.heartbeat.sequence);
-        }
+        replica
+            .liveness
+            .record_status(&status, committed_height, is_member);
         replica.status = Some(status);
     }
 
@@ -479,7 +513,7 @@ mod tests {
             status
                 .missing_slices
                 .extend(missing.get(index).map(|it| (7, it.to_vec())));
-            replicas.record_status(node, status, 1);
+            replicas.record_status(node, status, 1, 0);
         }
         Vec::from_iter(replicas.list_undelivered_slices(Timestamp::ZERO, EPOCH, 7))
     }
@@ -491,7 +525,7 @@ mod tests {
         let latencies = Vec::from_iter(answers.map(|(node, milliseconds)| {
             let status = create_status(None);
             let (incarnation, sequence) = (status.incarnation, status.heartbeat.sequence + 1);
-            replicas.record_status(node, status, 1);
+            replicas.record_status(node, status, 1, 0);
             let now = Duration::from_nanos(sequence) + Duration::from_millis(milliseconds);
             let latency = replicas.record_answer(now, node, incarnation, sequence);
             latency.map(|it| it.as_millis())
@@ -510,7 +544,7 @@ mod tests {
             (status.incarnation, status.sequence) = (incarnation, sent_ms);
             status.heartbeat.sequence = sequence;
             let latency = replicas.record_answer(now, node, incarnation, sequence);
-            replicas.record_status(node, status, to_sequence(now));
+            replicas.record_status(node, status, to_sequence(now), 0);
             latency.map(|it| it.as_millis())
         };
         for sent_ms in [0, 50] {

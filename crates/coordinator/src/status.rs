@@ -7,7 +7,6 @@ use kiroa_protocol::{
 use kiroa_types::{LayoutPhase, MembershipRecord, NodeId};
 
 use crate::{
-    membership::is_record_durable,
     replicas::{Partition, Replica, Replicas, get_durable_height, has_state},
     timing::TIMING,
 };
@@ -22,11 +21,7 @@ pub(crate) fn find_partition_problem(
     let is_available = |partition: &Partition| match active_epoch {
         Some(epoch) => partition.has_majority(|replica| replica.is_usable(now, epoch)),
         None => partition
-            .find_quorum(|replica| {
-                replica
-                    .get_recent_status(now)
-                    .filter(|it| !it.is_log_stalled)
-            })
+            .find_quorum(|replica| replica.get_recent_status(now).filter(|it| !it.is_stalled))
             .is_some(),
     };
     // A status from before the last commit may be behind only because it is old. One from before
@@ -66,9 +61,9 @@ pub(crate) fn find_partition_problem(
         .min_by_key(ApiError::is_retryable)
 }
 
-/// Returns whether the log of `replica` has hung for as long as a demotion takes.
-fn is_log_hung(now: Timestamp, replica: &Replica) -> bool {
-    replica.status().is_some_and(|it| it.is_log_stalled)
+/// Returns whether `replica` has been stalled for as long as a demotion takes.
+fn is_hung(now: Timestamp, replica: &Replica) -> bool {
+    replica.status().is_some_and(|it| it.is_stalled)
         && now >= replica.responsive_at() + TIMING.demotion_timeout
 }
 
@@ -79,7 +74,7 @@ pub(crate) fn find_hung_partition(
     replicas: &Replicas,
     active_epoch: u64,
 ) -> Option<ApiError> {
-    let can_sync = |it: &Replica| it.is_usable(now, active_epoch) && !is_log_hung(now, it);
+    let can_sync = |it: &Replica| it.is_usable(now, active_epoch) && !is_hung(now, it);
     let partition = (replicas.iter_partitions()).find(|it| !it.has_majority(can_sync))?;
     Some(ApiError::PartitionUnavailable {
         partition: partition.index(),
@@ -94,9 +89,7 @@ fn describe_members(now: Timestamp, partition: &Partition) -> String {
         let state = match status.map(|status| status.voting_status) {
             None if replica.is_none() => "is not in this coordinator's cluster.toml",
             None => "does not answer",
-            _ if status.is_some_and(|it| it.is_log_stalled) => {
-                "has a log write that does not finish"
-            }
+            _ if status.is_some_and(|it| it.is_stalled) => "answers, but makes no progress",
             Some(VotingStatus::Loading) => "is loading",
             Some(VotingStatus::Empty) => "has no state",
             Some(VotingStatus::Unverified) => "has restarted and is not verified",
@@ -137,12 +130,14 @@ fn get_standing(now: Timestamp, partition: &Partition, replica: &Replica) -> Opt
         VotingStatus::Empty => Standing::Empty,
         VotingStatus::Unverified => Standing::Unverified,
         VotingStatus::Voting
-            if is_voter(record) && status.record.as_ref().is_some_and(is_voter) =>
+            if !is_voter(record) || !status.record.as_ref().is_some_and(is_voter) =>
         {
-            // It survives no further failure, like a voter that does not answer.
-            (!is_log_hung(now, replica)).then_some(Standing::Voting)?
+            Standing::Learner
         }
-        VotingStatus::Voting => Standing::Learner,
+        // It survives no further failure, like a voter that does not answer.
+        VotingStatus::Voting if is_hung(now, replica) => return None,
+        VotingStatus::Voting if replica.is_lagging() => Standing::Learner,
+        VotingStatus::Voting => Standing::Voting,
     })
 }
 
@@ -168,7 +163,7 @@ pub(crate) fn summarize_partition(
     config_revision: Option<u64>,
 ) -> PartitionSummary {
     let record = partition.record();
-    let is_durable = config_revision.is_some() && is_record_durable(partition);
+    let is_durable = config_revision.is_some() && partition.is_record_durable();
     let is_voting = |replica| get_standing(now, partition, replica) == Some(Standing::Voting);
     PartitionSummary {
         record: record.clone(),

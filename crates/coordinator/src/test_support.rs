@@ -71,7 +71,7 @@ pub(crate) fn parse_status(initial: char) -> Option<ReplicaStatus> {
 pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
     ReplicaStatus {
         damage: None,
-        is_log_stalled: false,
+        is_stalled: false,
         is_demotion_awaited: false,
         window_bytes: u64::MAX,
         read_rate: 0,
@@ -97,7 +97,7 @@ pub(crate) fn create_status(report: Option<VersionReport>) -> ReplicaStatus {
 pub(crate) fn create_replicas(reports: [Option<VersionReport>; 6]) -> Replicas {
     let mut replicas = Replicas::new(create_topology());
     for (node, report) in create_topology().list_state_nodes().zip(reports) {
-        replicas.record_status(node, create_status(report), 0);
+        replicas.record_status(node, create_status(report), 0, 0);
     }
     replicas
 }

@@ -247,7 +247,7 @@ pub enum Standing {
     Unverified,
     /// It is verified, and a voter in the current record and in the one on its disk.
     Voting,
-    /// It is verified and receives blocks, but does not vote.
+    /// It is verified and receives blocks, but does not vote, or is too far behind to be relied on.
     Learner,
     /// It is configured as a spare, and is in no record.
     Spare,

@@ -491,8 +491,9 @@ pub struct ReplicaStatus {
     pub missing_slices: Vec<(u64, Vec<u16>)>,
     /// Damage in the replica's files that is not repaired yet.
     pub damage: Option<String>,
-    /// Whether a log write has been running for over a second.
-    pub is_log_stalled: bool,
+    /// Whether a log write has been running for a second, or the replica has made no progress for
+    /// [`PROGRESS_TIMEOUT`] with its load or towards the leader's watermark.
+    pub is_stalled: bool,
     /// Whether the replica delays a clean stop until the leader has demoted a voter.
     pub is_demotion_awaited: bool,
     /// The bytes of blocks whose outputs fit the replica's memory, if they all go to its partition.

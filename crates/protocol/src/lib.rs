@@ -6,6 +6,7 @@
 pub mod api;
 mod assignment;
 mod backlog;
+mod commit_lag;
 mod control;
 mod digest_cache;
 mod early_read;
@@ -33,6 +34,7 @@ pub use assignment::{
     Assignment, Backup, BatchSummary, ChainAssignment, ChainForecast, SERIAL_SLICE, SlicePlacement,
 };
 pub use backlog::Backlogs;
+pub use commit_lag::CommitLag;
 pub use control::{
     AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,
     MAX_MISSING_SLICE_REPORTS, Message, Outcome, PROGRESS_TIMEOUT, Phase, Query, QueryAnswer,

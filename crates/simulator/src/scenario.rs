@@ -10,6 +10,7 @@ mod draw_moves;
 mod draw_paging;
 mod draw_rules;
 mod draw_splits;
+mod draw_stalls;
 mod options;
 
 use std::time::Duration;

@@ -78,6 +78,13 @@ pub(crate) enum TransferProgress {
     Finished(Loaded),
 }
 
+/// What decides the answer to a peer's survey, besides the stored state.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnState {
+    pub(crate) is_stop_requested: bool,
+    pub(crate) is_stalled: bool,
+}
+
 pub(crate) struct CatchUp {
     /// The history on the disk, once that is loaded.
     history_id: HistoryId,
@@ -100,6 +107,8 @@ pub(crate) struct CatchUp {
     repair_indexes: [usize; 3],
     /// Moving average of the time by which late outputs followed their block's commit.
     lateness: Duration,
+    is_reply_arriving: bool,
+    stored_piece_count: u64,
     serving_count: usize,
     /// The sender, id and content of each request for a piece that a job is serving.
     served_pieces: Vec<(NodeId, u64, TransferRequest)>,
@@ -126,6 +135,8 @@ impl CatchUp {
             transfer: Transfer::default(),
             omitted_blocks: OmittedBlocks::default(),
             lateness: Duration::ZERO,
+            is_reply_arriving: false,
+            stored_piece_count: 0,
             serving_count: 0,
             served_pieces: Vec::new(),
             survey: None,
@@ -185,7 +196,17 @@ impl CatchUp {
     }
 
     pub(crate) fn observe_transfers(&mut self, now: Timestamp, backlogs: &Backlogs) {
-        self.peers.observe_transfers(now, backlogs);
+        self.is_reply_arriving = self.peers.observe_transfers(now, backlogs);
+    }
+
+    /// Returns whether the last [`Self::observe_transfers`] found the awaited reply under way.
+    pub(crate) fn is_reply_arriving(&self) -> bool {
+        self.is_reply_arriving
+    }
+
+    /// Returns the number of steps that transfers have written.
+    pub(crate) fn stored_piece_count(&self) -> u64 {
+        self.stored_piece_count
     }
 
     pub(crate) fn record_lateness(&mut self, lateness: Duration) {
@@ -262,7 +283,7 @@ impl CatchUp {
         bytes: &[u8],
         rules_fence: &mut RulesFence,
         slot: &mut StateSlot,
-        is_stop_requested: bool,
+        own_state: OwnState,
     ) -> Result<bool> {
         let peer_index = match peer {
             NodeId::State { replica, .. } if are_peers(self.identity.get_node(), peer) => replica,
@@ -272,9 +293,6 @@ impl CatchUp {
         let is_empty = slot.get_voting_status() == VotingStatus::Empty;
         let damaged_directory = slot.get_repair().and_then(|it| it.directory().cloned());
         let state = slot.get_loaded_mut();
-        let is_stalled = state
-            .as_ref()
-            .is_some_and(|state| state.log().is_stalled(now));
         match kiroa_types::decode_bounded(bytes) {
             Ok(CatchUpMessage::Request { .. }) if is_from_parent => return Ok(false),
             Ok(CatchUpMessage::Request { id, history_id, .. })
@@ -287,7 +305,7 @@ impl CatchUp {
                 id, target, body, ..
             }) => {
                 // Commits may need the peer instead of this replica, so it must not await a timeout.
-                if is_stalled {
+                if state.as_ref().is_some_and(|it| it.log().is_stalled(now)) {
                     self.send_message(peer, CatchUpMessage::Delayed { id });
                 }
                 match damaged_directory {
@@ -330,12 +348,12 @@ impl CatchUp {
                 }
             }
             Ok(CatchUpMessage::StateQuery { id }) => {
-                if let Some(state) = state.filter(|_| !is_stalled)
+                if let Some(state) = state.filter(|_| !own_state.is_stalled)
                     && let Some(record) = state.log().durable_record().cloned()
                 {
                     let state = PeerState {
                         is_verified: state.is_voting(),
-                        is_stop_requested,
+                        is_stop_requested: own_state.is_stop_requested,
                         record,
                     };
                     self.send_message(peer, CatchUpMessage::StateReply { id, state });
@@ -540,7 +558,10 @@ impl CatchUp {
                 self.transfer
                     .set_receiver(receiver, outcome == AcceptOutcome::Accepted);
                 match outcome {
-                    AcceptOutcome::Accepted => self.peers.record_success(),
+                    AcceptOutcome::Accepted => {
+                        self.stored_piece_count += 1;
+                        self.peers.record_success()
+                    }
                     AcceptOutcome::Ignored => self.peers.fail_request(now, false),
                     // The peer is ahead of the received segments, so it stays the source.
                     AcceptOutcome::Restarted => {

@@ -51,6 +51,7 @@ mod opening;
 mod options;
 mod output;
 mod preparation;
+mod progress;
 mod promisees;
 mod pruning;
 mod queries;

@@ -22,7 +22,7 @@ use self::{
     recovery::Attachment,
 };
 use crate::{
-    catch_up::{CatchUp, CatchUpEvent, TransferProgress},
+    catch_up::{CatchUp, CatchUpEvent, OwnState, TransferProgress},
     deadlines::Deadlines,
     disk_meter::DiskMeter,
     disk_progress::DiskProgress,
@@ -36,6 +36,7 @@ use crate::{
     memory_pool::MemoryPool,
     opening::OpenInput,
     options::ReplicaOptions,
+    progress::Progress,
     promisees::Promisees,
     queries::{Answer, Queries, ReplicaRequest, ReplicaResponse},
     read_failure::ReadFailure,
@@ -100,8 +101,7 @@ pub struct Replica {
     epochs: Epochs,
     promisees: Promisees,
     lease: Lease,
-    /// Whether a write of the log was overdue in the last pass.
-    is_log_stalled: bool,
+    progress: Progress,
     rules_fence: RulesFence,
     intake: Intake,
     sharing: Sharing,
@@ -145,7 +145,7 @@ impl Replica {
             epochs: Epochs::default(),
             promisees: Promisees::default(),
             lease: Lease::default(),
-            is_log_stalled: false,
+            progress: Progress::default(),
             rules_fence: RulesFence::new(disk.rules.clone()),
             intake: Intake::new(partitioning, disk.identity.partition, &pool),
             sharing: Sharing::new(&disk.identity),
@@ -331,7 +331,10 @@ impl Replica {
                     &bytes,
                     &mut self.rules_fence,
                     &mut self.slot,
-                    self.stop.is_requested(),
+                    OwnState {
+                        is_stop_requested: self.stop.is_requested(),
+                        is_stalled: self.progress.is_stalled(),
+                    },
                 )?;
                 self.counters.ignored_message_count += u64::from(!is_accepted);
                 self.request_pass();
@@ -587,7 +590,7 @@ impl Replica {
         if self.epochs.leader().is_some() {
             (self.intake).subscribe_to_shards(now, &self.known_nodes, &self.slot);
         }
-        self.is_log_stalled = (self.slot.get_loaded()).is_some_and(|it| it.log().is_stalled(now));
+        (self.progress).observe_replica(now, &self.slot, &self.epochs, &self.lease, &self.catch_up);
         let sources = StatusSources {
             incarnation: self.incarnation,
             slot: &self.slot,
@@ -597,6 +600,7 @@ impl Replica {
             lease: &self.lease,
             rules: self.rules_fence.rules(),
             intake: &self.intake,
+            is_stalled: self.progress.is_stalled(),
             is_demotion_awaited: self.stop.is_demotion_awaited(),
             read_rate: self.disk_meter.compute_rate(),
         };
@@ -669,7 +673,7 @@ impl Machine for Replica {
         });
         // A replica that is cut off, or whose disk hangs, never logs the record that demotes it.
         let is_current = !self.lease.is_expired()
-            && !self.is_log_stalled
+            && self.progress.is_current()
             && (self.epochs.leader()).is_none_or(|it| it.record.is_voter(self.identity.replica));
         let is_working = match self.slot.get_voting_status() {
             VotingStatus::Loading => false,

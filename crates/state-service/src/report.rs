@@ -1,6 +1,6 @@
 //! The content of the replica's statuses.
 
-use kiroa_protocol::{ReplicaStatus, Timestamp, VotingStatus};
+use kiroa_protocol::{ReplicaStatus, VotingStatus};
 use kiroa_types::{Rules, SubtreeRoot};
 
 use crate::{epochs::Epochs, intake::Intake, lease::Lease, promisees::Promisees, slot::StateSlot};
@@ -19,6 +19,7 @@ pub(crate) struct StatusSources<'a> {
     pub(crate) promisees: &'a Promisees,
     pub(crate) lease: &'a Lease,
     pub(crate) intake: &'a Intake,
+    pub(crate) is_stalled: bool,
     pub(crate) is_demotion_awaited: bool,
     pub(crate) read_rate: u32,
 }
@@ -34,7 +35,7 @@ impl StatusSources<'_> {
     }
 
     /// Returns a status without the fields that depend on its recipient.
-    pub(crate) fn create_status(&self, now: Timestamp) -> ReplicaStatus {
+    pub(crate) fn create_status(&self) -> ReplicaStatus {
         let state = self.slot.get_loaded();
         ReplicaStatus {
             heartbeat: Default::default(),
@@ -55,7 +56,7 @@ impl StatusSources<'_> {
             versions: Vec::new(),
             missing_slices: self.intake.list_missing_slices(state),
             damage: self.slot.get_damage().cloned(),
-            is_log_stalled: state.is_some_and(|state| state.log().is_stalled(now)),
+            is_stalled: self.is_stalled,
             is_demotion_awaited: self.is_demotion_awaited,
             read_rate: self.read_rate,
             window_bytes: self.slot.options().pending_block_bytes / MEMORY_PER_BLOCK_BYTE,

@@ -90,6 +90,11 @@ impl StateSlot {
         self.loader.has_peers
     }
 
+    /// Returns the number of reads, writes and syncs that the disk has completed.
+    pub(crate) fn count_disk_calls(&self) -> u64 {
+        self.loader.count_disk_calls()
+    }
+
     /// Returns the number of states loaded so far, which identifies the current one.
     pub(crate) fn load_count(&self) -> u64 {
         self.load_count

@@ -77,12 +77,14 @@ pub(crate) struct Loader {
     options: kiroa_storage::Options,
     pub(crate) has_peers: bool,
     damage_count: Arc<AtomicU64>,
+    disk_call_count: Arc<AtomicU64>,
 }
 
 impl Loader {
     pub(crate) fn new(disk: &ReplicaDisk, options: kiroa_storage::Options) -> Self {
+        let disk_call_count = Arc::<AtomicU64>::default();
         Self {
-            disk: disk.disk.clone(),
+            disk: kiroa_storage::count_disk_calls(disk.disk.clone(), disk_call_count.clone()),
             config: ReplicaConfig {
                 identity: disk.identity,
                 history_id: disk.history_id,
@@ -93,7 +95,12 @@ impl Loader {
             options,
             has_peers: false,
             damage_count: Arc::default(),
+            disk_call_count,
         }
+    }
+
+    pub(crate) fn count_disk_calls(&self) -> u64 {
+        self.disk_call_count.load(Ordering::Relaxed)
     }
 
     /// Returns how often this loader or a clone has repaired damaged files or moved them aside.

@@ -182,7 +182,7 @@ impl Coordinators {
         let final_count = intake.attempts().count_final_attempts();
         let recipient = self.poll_recipient(deadlines, final_count, sources.get_pending_epoch())?;
         let (mut status, chain) = (
-            sources.create_status(deadlines.now()),
+            sources.create_status(),
             slot.get_loaded().map(LoadedState::chain),
         );
         self.complete_status(deadlines.now(), recipient, chain, &mut status);

@@ -1,5 +1,6 @@
 //! The file operations that a replica needs, on a real or a simulated disk.
 
+mod counting;
 mod direct;
 mod file_system;
 mod memory;
@@ -7,6 +8,7 @@ mod ring;
 
 use std::{any::Any, io, sync::Arc, time::Duration};
 
+pub use counting::count_disk_calls;
 pub use direct::prepare_read_threads;
 pub use file_system::FileDisk;
 pub use memory::MemoryDisk;

@@ -37,7 +37,7 @@ pub use checkpoint::CheckpointProgress;
 pub use config::ReplicaConfig;
 pub use damaged_directory::{DamagedDirectory, LostRange};
 pub use disk::{
-    Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor,
+    Disk, DiskFile, FileDisk, FileRead, ImmutableFile, MemoryDisk, ReadVisitor, count_disk_calls,
     prepare_read_threads,
 };
 pub use divergence::{read_divergence, store_divergence};

@@ -18,6 +18,8 @@ pub struct PartitionTarget {
     pub removal_revisions: BTreeMap<u16, u64>,
     /// The zone of each replica, or its host in a cluster without zones.
     pub zones: BTreeMap<u16, String>,
+    /// The host of each replica.
+    pub hosts: BTreeMap<u16, String>,
     /// Whether a recovery has started the history, possibly without most replicas of `set`.
     pub is_recovered: bool,
 }
@@ -31,6 +33,7 @@ impl PartitionTarget {
             leaving: BTreeSet::new(),
             removal_revisions: BTreeMap::new(),
             zones: BTreeMap::new(),
+            hosts: BTreeMap::new(),
             is_recovered: false,
         }
     }
@@ -40,17 +43,17 @@ impl PartitionTarget {
         &(&self.set.voters | &self.spares) | &self.leaving
     }
 
-    /// Returns the one of `spares` that shares its zone with the fewest of `peers`.
-    pub fn select_spare(
+    /// Returns how many of `peers` share the zone of `replica`, and how many its host. Of two candidates
+    /// for a vote, the one with fewer is lost together with fewer voters.
+    pub fn count_neighbors<'a>(
         &self,
-        spares: impl Iterator<Item = u16>,
-        peers: &BTreeSet<u16>,
-    ) -> Option<u16> {
-        let count_peers = |spare: &u16| {
-            let zone = self.zones.get(spare);
-            peers.iter().filter(|it| self.zones.get(it) == zone).count()
-        };
-        spares.min_by_key(count_peers)
+        replica: u16,
+        peers: impl IntoIterator<Item = &'a u16> + Clone,
+    ) -> [usize; 2] {
+        [&self.zones, &self.hosts].map(|locations| {
+            let is_neighbor = |peer: &&u16| locations.get(peer) == locations.get(&replica);
+            peers.clone().into_iter().filter(is_neighbor).count()
+        })
     }
 
     /// Returns whether `replica` is in any group.

@@ -48,7 +48,7 @@ pub struct MembershipRecord {
     /// A replica syncs the record only after all blocks up to this height.
     pub required_height: u64,
     /// The revision of `cluster.toml` whose target the record approaches. A leader with a lower
-    /// revision does not change the members.
+    /// revision adds and drops no member.
     pub config_revision: u64,
     /// The voters.
     pub set: VoterSet,

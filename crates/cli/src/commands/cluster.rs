@@ -1,5 +1,6 @@
 //! `kiroa cluster`.
 
+mod remove;
 mod rules;
 mod upgrade;
 mod wait;
@@ -67,6 +68,8 @@ enum Action {
     },
     /// Remove a shard, a coordinator, a spare, or a replica that a spare succeeds. It finishes its
     /// work and exits
+    ///
+    /// It prints the name of the successor, which is a spare that already votes if there is one.
     Remove {
         /// coordinator-I, shard-I or state-P-R
         name: NodeId,
@@ -186,6 +189,9 @@ pub(crate) fn run(arguments: Arguments) -> Result<()> {
             commit_changes(editor)?;
             Ok(writeln!(io::stdout(), "{node}")?)
         }
+        Action::Remove {
+            name: NodeId::State { partition, replica },
+        } => remove::remove_replica(&arguments.directory, partition, replica),
         Action::Remove { name } => {
             let mut editor = open_editor()?;
             editor.remove_node(name)?;

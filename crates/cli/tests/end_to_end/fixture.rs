@@ -320,6 +320,18 @@ impl Fixture {
         );
     }
 
+    /// Compiles the C file at `path` in this test's directory, and returns the library for `LD_PRELOAD`.
+    pub(crate) fn compile_library(&self, path: &str) -> PathBuf {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("tests/end_to_end")
+            .join(path);
+        let library = self.directory.path().join(source.file_stem().unwrap());
+        let mut command = Command::new("cc");
+        command.args(["-shared", "-fPIC", "-o"]).arg(&library);
+        run_successfully(command.arg(source).arg("-ldl"));
+        library
+    }
+
     pub(crate) fn remove_admin_key(&self) {
         fs::remove_file(self.cluster.get_credentials_directory().join("admin.key")).unwrap();
     }

@@ -3,6 +3,7 @@
 mod credentials;
 mod deployment;
 mod errors;
+mod hung_disks;
 mod logging;
 mod membership;
 mod moves;

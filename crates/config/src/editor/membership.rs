@@ -132,7 +132,9 @@ impl ClusterEditor {
         let remaining_count = match node {
             NodeId::Coordinator(_) => config.list_coordinators().len() - 1,
             NodeId::Shard(_) => config.list_shards().len() - 1,
-            NodeId::State { partition, replica } => return self.remove_replica(partition, replica),
+            NodeId::State { partition, replica } => {
+                return self.remove_replica(partition, replica, drop).map(drop);
+            }
         };
         if remaining_count == 0 {
             return reject(format!("{node} is the last node of its role"));

@@ -228,20 +228,28 @@ impl ClusterEditor {
         }
     }
 
-    /// Makes a replica leave. A spare succeeds one that should vote.
-    pub(super) fn remove_replica(
+    /// Makes a replica leave. If it should vote, a spare succeeds it, and is returned: one with the
+    /// lowest `rank_spare`, and among those the one with the fewest voters in its zone.
+    pub fn remove_replica<R: Ord>(
         &mut self,
         partition: u16,
         replica: u16,
-    ) -> Result<(), ConfigError> {
+        rank_spare: impl Fn(NodeId) -> R,
+    ) -> Result<Option<NodeId>, ConfigError> {
+        self.cluster
+            .get_address(NodeId::State { partition, replica })?;
         self.check_not_parent(NodeId::State { partition, replica })?;
         let config = &mut self.cluster.config;
         let mut target = config.create_target(partition, &config.targets[usize::from(partition)]);
         let table = &mut config.targets[usize::from(partition)];
+        let get_node = |replica| NodeId::State { partition, replica };
+        let mut successor = None;
         if target.set.voters.remove(&replica) {
-            let Some(spare) =
-                target.select_spare(target.spares.iter().copied(), &target.set.voters)
-            else {
+            let get_rank = |&spare: &u16| {
+                let neighbor_counts = target.count_neighbors(spare, &target.set.voters);
+                (rank_spare(get_node(spare)), neighbor_counts)
+            };
+            let Some(spare) = target.spares.iter().copied().min_by_key(get_rank) else {
                 return reject(format!(
                     "partition {partition} has no spare, so {} can only be moved; `kiroa cluster \
                      set-replicas` changes the number of replicas",
@@ -250,9 +258,10 @@ impl ClusterEditor {
             };
             table.spares.remove(&spare);
             table.replicas.insert(spare);
+            successor = Some(get_node(spare));
         }
         self.mark_leaving(partition, replica);
-        Ok(())
+        Ok(successor)
     }
 
     /// Replaces a replica by a new one at the given address, and returns the index of that one.

@@ -8,7 +8,6 @@ use kiroa_types::{ClusterMembers, LayoutPhase, MembershipRecord, NodeId, RecordP
 
 use super::Coordinator;
 use crate::{
-    membership::is_record_durable,
     replicas::{Replica, Replicas, get_watermark},
     split::{Split, SplitContext},
 };
@@ -64,8 +63,9 @@ impl Coordinator {
         let sequence = self.heartbeats.get_next_sequence();
         // A child may have logged a commit that the parents' next election still has to adopt.
         self.election.observe_status(&status, u64::MAX, sequence);
+        let height = self.get_committed_height();
         let split = self.split.as_mut().expect("the sender is a child");
-        split.children_mut().record_status(from, status, sequence);
+        (split.children_mut()).record_status(from, status, sequence, height);
     }
 
     /// Takes the next step of a split, before the election and the pipeline take theirs.
@@ -86,7 +86,7 @@ impl Coordinator {
     fn find_children_origin(&self) -> Option<RecordPosition> {
         let split = self.split.as_ref()?;
         let is_durable = |_: &RecordPosition| {
-            self.election.is_leading() && is_record_durable(self.replicas.get_first_partition())
+            self.election.is_leading() && self.replicas.get_first_partition().is_record_durable()
         };
         let successor = self.replicas.find_successor().filter(is_durable);
         successor.or_else(|| split.find_reported_origin())
@@ -103,7 +103,7 @@ impl Coordinator {
             self.replicas.get_first_partition(),
             self.select_shards().shards,
         );
-        let can_seal = is_record_durable(partition)
+        let can_seal = partition.is_record_durable()
             && partition.record().config_revision <= self.replicas.config_revision()
             && shards.iter().all(|&shard| split.is_shard_current(shard))
             && self.stop_request.is_none()

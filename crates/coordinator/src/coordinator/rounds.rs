@@ -136,6 +136,7 @@ impl Coordinator {
             // Shards that get no work report in every round, so that they can return.
             let needs_status = !selection.shards.contains(&shard)
                 || self.health.needs_status(shard)
+                || self.health.get_config_revision(shard) < self.replicas.config_revision()
                 || self
                     .split
                     .as_ref()

@@ -4,10 +4,11 @@ mod admissions;
 mod divergence;
 mod elections;
 mod membership;
+mod progress;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiroa_protocol::{Leadership, PartitionReplicas, Phase, ReplicaHeartbeat};
+use kiroa_protocol::{Leadership, PartitionReplicas, Phase, ReplicaHeartbeat, ShardStatus};
 use kiroa_types::{Divergence, MembershipRecord, PartitionTarget, VoterSet};
 
 use super::*;
@@ -47,6 +48,8 @@ struct Fixture {
     records: Vec<MembershipRecord>,
     /// Partition 0 in the last heartbeat to a shard.
     output_recipients: PartitionReplicas,
+    /// The revision that the shard reports. Without one, it sends no status.
+    shard_revision: Option<u64>,
     start_count: u64,
 }
 
@@ -93,6 +96,7 @@ impl Fixture {
                 VoterSet::new(0..topology.replica_count),
             )],
             output_recipients: PartitionReplicas::default(),
+            shard_revision: None,
             start_count: 0,
         };
         fixture.start_replicas(replicas);
@@ -149,6 +153,7 @@ impl Fixture {
 
     fn publish_members(&mut self) {
         self.members.revision += 1;
+        self.shard_revision = Some(self.members.revision);
         self.send_input(
             self.coordinator.now,
             Input::Membership(self.members.clone()),
@@ -222,9 +227,22 @@ impl Fixture {
                         stored_commit: witness.stored_commit,
                     })
             }
-            Message::ShardHeartbeat { partitions, .. } => {
+            Message::ShardHeartbeat {
+                partitions,
+                live_attempts,
+                is_status_requested,
+            } => {
                 self.output_recipients = partitions[0].clone();
-                None
+                Some(Message::ShardStatus(ShardStatus {
+                    epoch: live_attempts.epoch,
+                    revision: live_attempts.revision,
+                    config_revision: self.shard_revision.filter(|_| is_status_requested)?,
+                    build: Build::default(),
+                    unreachable: Vec::new(),
+                    shard_id_count: None,
+                    transfer_age: None,
+                    slices: Vec::new(),
+                }))
             }
             _ => None,
         }

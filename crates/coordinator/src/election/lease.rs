@@ -55,6 +55,8 @@ pub(super) struct LeaderView {
     pub(super) is_unreachable: bool,
     /// Whether it has become silent together with a replica of every partition.
     pub(super) is_zone_lost: bool,
+    /// Whether this standby has a route to a majority of every partition.
+    pub(super) has_majorities: bool,
 }
 
 /// A standby's evidence against one coordinator. It outlasts that coordinator's restarts.
@@ -77,6 +79,8 @@ struct Evidence {
 pub(super) struct Lease {
     impairment: Debouncer,
     evidence: Evidence,
+    /// When this standby last had no route to some partition's majority.
+    majority_missed_at: Option<Timestamp>,
     /// The latency of this coordinator as a leader.
     peak_latency: WindowedMax,
     is_withheld: bool,
@@ -175,6 +179,13 @@ impl Lease {
                 .compute_delay(LEADER_LEASE / 2, TIMING.max_backoff),
         };
         let evidence = &mut self.evidence;
+        // Without a majority, any leader is slow and withholds its lease. So it gets the time of one lease
+        // to notice the majority's return, unless it is gone itself.
+        if !leader.has_majorities {
+            self.majority_missed_at = Some(now);
+        }
+        let is_excused = !leader.is_unreachable
+            && (self.majority_missed_at).is_some_and(|time| now < time + LEADER_LEASE);
         if get_epoch_owner(evidence.epoch) != get_epoch_owner(leader.epoch) {
             *evidence = Evidence::default();
         }
@@ -194,9 +205,10 @@ impl Lease {
             .slow_leader_timeout
             .saturating_sub(excess * 2)
             .max(2 * TIMING.heartbeat_interval);
-        let is_slow = evidence
-            .slowness
-            .is_full(now, !excess.is_zero(), timeout + margin);
+        let is_slow =
+            evidence
+                .slowness
+                .is_full(now, !excess.is_zero() && !is_excused, timeout + margin);
         let [is_reported, is_requested] = [self.client_report, self.handover_request].map(|it| {
             it.is_some_and(|(epoch, time)| epoch == leader.epoch && now < time + LEADER_LEASE)
         });
@@ -213,7 +225,7 @@ impl Lease {
         let silences = leader
             .silences
             .iter()
-            .map(|&it| (it, "the lease has expired"));
+            .map(|&it| (it && !is_excused, "the lease has expired"));
         // A silence has already lasted for the lease, and no lag explains a reset connection.
         let margin = match leader.is_unreachable {
             true => Duration::ZERO,
@@ -256,6 +268,7 @@ mod tests {
             latency: Duration::from_millis(latency_milliseconds),
             is_unreachable: false,
             is_zone_lost: false,
+            has_majorities: true,
         }
     }
 

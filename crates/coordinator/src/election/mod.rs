@@ -325,7 +325,7 @@ impl Election {
         if basis != QuorumBasis::Verified {
             self.witnesses.start_requests(now, sequence);
         }
-        let nodes = self.witnesses.list_awaited_nodes(now, basis);
+        let nodes = self.witnesses.poll_awaited_nodes(now, basis);
         if nodes.is_empty() {
             return true;
         }
@@ -471,6 +471,7 @@ impl Election {
             ),
             latency: self.find_leader_latency(now, replicas),
             is_zone_lost: context.is_leader_zone_lost,
+            has_majorities: replicas.has_all_majorities(Replica::is_reachable),
             is_unreachable: self
                 .unreachable_coordinators
                 .contains(&get_epoch_owner(self.epoch)),

@@ -277,7 +277,7 @@ mod tests {
         let statuses = [(1, EPOCH), (2, 2 * EPOCH), (1, EPOCH), (1, EPOCH)]
             .map(|(build, log_epoch)| create_logged_status(build, log_epoch));
         for (node, status) in create_topology().list_state_nodes().zip(&statuses) {
-            replicas.record_status(node, status.clone(), 1);
+            replicas.record_status(node, status.clone(), 1, 0);
         }
         let prefix = [(create_report(&[]).session, BuildId(2))];
         let find_adopted_outcome = |partition| {

@@ -23,11 +23,14 @@ pub(super) struct Witnesses {
     members: BTreeSet<NodeId>,
     /// Only the answers to requests from this sequence on count.
     first_sequence: u64,
-    /// When `first_sequence` last changed.
-    started_at: Timestamp,
+    /// For each member that a quorum awaits, the time since which one has. A new election or a
+    /// restarted replica asks the members again, but gives a silent one no further time.
+    awaited_since: BTreeMap<NodeId, Timestamp>,
+    /// When a quorum last awaited any member.
+    awaited_at: Timestamp,
     /// The members that have given such an answer.
     answered: BTreeSet<NodeId>,
-    /// The members that were reported as stopped since `started_at`.
+    /// The members that were reported as stopped since `first_sequence` last changed.
     stopped: BTreeSet<NodeId>,
     /// A history never revokes a commit, so an entry stays until this coordinator has the version.
     versions: BTreeMap<StateVersion, KnownVersion>,
@@ -42,7 +45,7 @@ impl Witnesses {
     /// Asks every member again, unless the requests already began at or after `sequence`.
     pub(super) fn start_requests(&mut self, now: Timestamp, sequence: u64) {
         if sequence > self.first_sequence {
-            (self.first_sequence, self.started_at, self.next_request_at) = (sequence, now, now);
+            (self.first_sequence, self.next_request_at) = (sequence, now);
             self.answered.clear();
             self.stopped.clear();
         }
@@ -60,6 +63,7 @@ impl Witnesses {
     /// Records that `node` answered request `sequence`. Returns false if that request is outdated.
     pub(super) fn record_answer(&mut self, node: NodeId, sequence: u64) -> bool {
         let is_current = self.members.contains(&node) && sequence >= self.first_sequence;
+        self.awaited_since.remove(&node);
         self.answered.extend(is_current.then_some(node));
         is_current
     }
@@ -90,13 +94,19 @@ impl Witnesses {
     ///
     /// Silence shows nothing, so the wait after a lost disk has no timeout. Unverified voters result
     /// from any restart, which must also succeed while the host of a member is off.
-    pub(super) fn list_awaited_nodes(&self, now: Timestamp, basis: QuorumBasis) -> Vec<NodeId> {
-        let is_waiting = match basis {
-            QuorumBasis::Verified => false,
-            QuorumBasis::Unverified => now < self.started_at + TIMING.height_report_timeout,
-            QuorumBasis::Empty => true,
-        };
+    pub(super) fn poll_awaited_nodes(&mut self, now: Timestamp, basis: QuorumBasis) -> Vec<NodeId> {
+        if basis == QuorumBasis::Verified {
+            return Vec::new();
+        }
+        // A member may return together with the replicas, so only a recent wait for it counts.
+        if now >= std::mem::replace(&mut self.awaited_at, now) + TIMING.height_report_timeout {
+            self.awaited_since.clear();
+        }
         let silent = self.members.difference(&self.answered).copied();
-        Vec::from_iter(silent.filter(|node| is_waiting && !self.stopped.contains(node)))
+        Vec::from_iter(silent.filter(|node| {
+            let since = *self.awaited_since.entry(*node).or_insert(now);
+            !self.stopped.contains(node)
+                && (basis == QuorumBasis::Empty || now < since + TIMING.height_report_timeout)
+        }))
     }
 }

@@ -172,6 +172,11 @@ impl Health {
         self.shards.get(&id)?.status.as_ref()
     }
 
+    /// Returns the revision of the `cluster.toml` of shard `id`; 0 until it reports in this epoch.
+    pub(crate) fn get_config_revision(&self, id: u16) -> u64 {
+        self.get_status(id).map_or(0, |it| it.config_revision)
+    }
+
     /// Returns whether a shard may have left the selection since the last call.
     pub(crate) fn take_shard_loss(&mut self) -> bool {
         std::mem::take(&mut self.has_lost_shard) | self.detector.take_change()

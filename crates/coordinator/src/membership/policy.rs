@@ -1,8 +1,8 @@
 //! Which replicas should vote. The choice affects only availability.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use kiroa_types::VoterSet;
+use kiroa_types::{PartitionTarget, VoterSet};
 
 /// What the leader can expect of a member, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,6 +11,8 @@ pub(super) enum Readiness {
     Silent,
     /// It has only just become silent, or is loading, copying a snapshot or awaiting its admission.
     Unavailable,
+    /// It is an [empty voter](super::empty_voters) that every majority of its set needs.
+    Empty,
     /// It has a log, and needs only its peers' blocks to become verified.
     Admitted,
     /// It is verified, but a commit that needed it would be late.
@@ -20,14 +22,15 @@ pub(super) enum Readiness {
 }
 
 /// Returns the set that should replace `current` on the way to `target`, if the change is possible
-/// now and delays no commit. `members` has every voter and learner.
+/// now and delays no commit. `members` has every voter and learner, and `locations` their zones.
 pub(super) fn select_next_set(
     current: &VoterSet,
     target: &VoterSet,
     members: &BTreeMap<u16, Readiness>,
+    locations: &PartitionTarget,
 ) -> Option<VoterSet> {
     let mut next = VoterSet {
-        voters: select_voters(current, target, members)
+        voters: select_voters(current, target, members, locations)
             .into_iter()
             .collect(),
         tolerance: target.tolerance,
@@ -41,24 +44,58 @@ pub(super) fn select_next_set(
             next.voters.insert(voter);
         }
     }
-    let is_prompt = |set: &VoterSet| set.has_majority(|it| members[&it] == Readiness::CaughtUp);
-    (next != *current && is_prompt(current) && is_prompt(&next)).then_some(next)
+    // No block commits under a set that needs an empty voter, so a change can delay none.
+    let is_empty = |index: u16| members[&index] == Readiness::Empty;
+    let min_readiness = match current.voters.iter().copied().any(is_empty) {
+        true => Readiness::Verified,
+        false => Readiness::CaughtUp,
+    };
+    let is_prompt = |index: u16| members[&index] >= min_readiness;
+    let can_leave = current.has_majority(|it| is_prompt(it) || is_empty(it));
+    (next != *current && can_leave && next.has_majority(is_prompt)).then_some(next)
+}
+
+/// Returns the target of a leader whose `cluster.toml` is older than the record. It has the tolerance
+/// of `current`, and only the record's own `members`, so it reverts no change of the operator.
+pub(super) fn derive_target(current: &VoterSet, members: &BTreeMap<u16, Readiness>) -> VoterSet {
+    let mut indexes = Vec::from_iter(members.keys().copied());
+    indexes.sort_by_key(|it| {
+        (
+            members[it] == Readiness::Silent,
+            !current.voters.contains(it),
+            Reverse(members[it]),
+        )
+    });
+    indexes.truncate((current.voters.len()).max(2 * usize::from(current.tolerance) + 1));
+    VoterSet {
+        voters: indexes.into_iter().collect(),
+        tolerance: current.tolerance,
+    }
 }
 
 fn select_voters(
     current: &VoterSet,
     target: &VoterSet,
     members: &BTreeMap<u16, Readiness>,
+    locations: &PartitionTarget,
 ) -> Vec<u16> {
     let is_voter = |index: &u16| current.voters.contains(index);
     let is_eligible = |index: &u16| match is_voter(index) {
         true => members[index] > Readiness::Silent,
         false => members[index] >= Readiness::Verified,
     };
-    let mut voters = Vec::from_iter(members.keys().copied().filter(is_eligible));
-    // A leaving replica or a spare votes until one of the target can replace it.
-    voters.sort_by_key(|index| (!target.voters.contains(index), !is_voter(index)));
-    voters.truncate(target.voters.len());
+    let eligible = members.keys().copied().filter(is_eligible);
+    let (mut voters, others): (Vec<_>, Vec<_>) =
+        eligible.partition(|it| target.voters.contains(it));
+    voters.sort_by_key(|index| !is_voter(index));
+    // A leaving replica or a spare votes until one of the target can replace it. The one that a new
+    // voter replaces is in its zone if there is one.
+    while voters.len() < target.voters.len()
+        && let Some(&other) = (others.iter().filter(|it| !voters.contains(it)))
+            .min_by_key(|it| (!is_voter(it), locations.count_neighbors(**it, &voters)))
+    {
+        voters.push(other);
+    }
     if voters.len() % 2 == 0 && voters.len() < target.voters.len() {
         // One more voter leaves the size of a majority unchanged, so it can only help, even before
         // it has caught up. Growth to an even size enlarges the majority and survives no further
@@ -101,7 +138,12 @@ mod tests {
     #[track_caller]
     fn assert_next_set(current: &str, target: &str, members: &str, expected: Option<&str>) {
         let members = (0..).zip(members.chars().map(parse_readiness)).collect();
-        let next = select_next_set(&parse_set(current), &parse_set(target), &members);
+        let next = select_next_set(
+            &parse_set(current),
+            &parse_set(target),
+            &members,
+            &PartitionTarget::new([]),
+        );
         assert_eq!(next, expected.map(parse_set));
     }
 
@@ -154,7 +196,9 @@ mod tests {
             let get_readiness = |index: u16| levels[combination / 5_usize.pow(index.into()) % 5];
             let members = (0..5).map(|index| (index, get_readiness(index))).collect();
             for (first, target) in sets.iter().flat_map(|it| std::iter::repeat(it).zip(&sets)) {
-                let select_next = |set: &VoterSet| select_next_set(set, target, &members);
+                let select_next = |set: &VoterSet| {
+                    select_next_set(set, target, &members, &PartitionTarget::new([]))
+                };
                 for (step, set) in
                     std::iter::successors(select_next(first), select_next).enumerate()
                 {

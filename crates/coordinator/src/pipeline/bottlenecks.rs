@@ -4,17 +4,34 @@
 //! links that every shard uses, its copy joins the same queue. While that queue advances, the only
 //! remedy is to start less.
 
-use std::time::Duration;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{PROGRESS_TIMEOUT, SliceProgress, Timestamp};
 
+use kiroa_types::{NodeId, SessionId};
+
 use super::stragglers::HostEvidence;
-use crate::timing::TIMING;
+use crate::{
+    commits::has_logged,
+    replicas::{Partition, Replica, Replicas, get_watermark},
+    timing::TIMING,
+};
+
+/// How the disks that one block needs advance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum DiskActivity {
+    /// No replica that the block may wait for reads its disk.
+    Idle,
+    /// One does in some partition, so a slice may wait for its values.
+    InSomePartition,
+    /// One does in every partition that has not logged the block, so the commit may wait for them.
+    InEveryPartition,
+}
 
 #[derive(Default)]
 pub(super) struct Bottlenecks {
-    /// Until this time, the disk of some replica counts as advancing.
-    reading_until: Timestamp,
+    /// For each replica, the time until which its disk counts as advancing.
+    reading_until: BTreeMap<NodeId, Timestamp>,
     /// Until this time, the links count as congested.
     congested_until: Timestamp,
     /// Whether the last poll found a transfer that advances.
@@ -22,8 +39,42 @@ pub(super) struct Bottlenecks {
 }
 
 impl Bottlenecks {
-    pub(super) fn record_disk_progress(&mut self, now: Timestamp) {
-        self.reading_until = now + PROGRESS_TIMEOUT;
+    pub(super) fn record_disk_progress(&mut self, now: Timestamp, replica: NodeId) {
+        self.reading_until.retain(|_, until| now < *until);
+        self.reading_until.insert(replica, now + PROGRESS_TIMEOUT);
+    }
+
+    /// Returns the activity of the disks that `session` may wait for. A learner's does not count, and
+    /// neither does that of a voter which is behind a majority: it reads for earlier blocks.
+    pub(super) fn classify_disks(
+        &self,
+        now: Timestamp,
+        (epoch, replicas): (u64, &Replicas),
+        session: &SessionId,
+    ) -> DiskActivity {
+        let is_reading = |partition: &Partition| {
+            let get_rank = |replica: &Replica| {
+                let status = replica.status().filter(|_| replica.is_usable(now, epoch));
+                status.map(|it| Reverse(get_watermark(it)))
+            };
+            let last_rank = partition
+                .select_majorities(get_rank)
+                .map(|(rank, _)| rank)
+                .max();
+            partition.iter_voters().any(|replica| {
+                self.reading_until
+                    .get(&replica.node())
+                    .is_some_and(|&until| now < until)
+                    && get_rank(replica).is_some_and(|rank| Some(rank) <= last_rank)
+            })
+        };
+        let mut awaited = (replicas.iter_partitions())
+            .filter(|partition| !partition.has_majority(|it| has_logged(it, epoch, session)));
+        match (awaited.clone().any(is_reading), awaited.all(is_reading)) {
+            (false, _) => DiskActivity::Idle,
+            (true, false) => DiskActivity::InSomePartition,
+            (true, true) => DiskActivity::InEveryPartition,
+        }
     }
 
     /// Records the age of the oldest advancing transfer of each polled shard. Returns the delay of
@@ -55,9 +106,9 @@ impl Bottlenecks {
         self.is_congested(now) && self.has_transfers
     }
 
-    /// Returns whether a block may wait for the replicas' disks or for shared links.
-    pub(super) fn is_advancing(&self, now: Timestamp) -> bool {
-        now < self.reading_until || self.is_transferring(now)
+    /// Returns whether a block whose slices have finished may wait for `disks` or for shared links.
+    pub(super) fn is_advancing(&self, now: Timestamp, disks: DiskActivity) -> bool {
+        disks == DiskActivity::InEveryPartition || self.is_transferring(now)
     }
 
     /// Returns whether `host` waits in a shared queue that advances. `is_receiving` tells whether this
@@ -66,10 +117,13 @@ impl Bottlenecks {
         &self,
         now: Timestamp,
         host: &HostEvidence,
+        disks: DiskActivity,
         is_receiving: bool,
     ) -> bool {
         match host.progress {
-            Some(SliceProgress::AwaitingValues) => self.is_advancing(now),
+            Some(SliceProgress::AwaitingValues) => {
+                disks > DiskActivity::Idle || self.is_transferring(now)
+            }
             Some(
                 SliceProgress::AwaitingProgram
                 | SliceProgress::AwaitingSlices(_)
@@ -87,18 +141,27 @@ impl Bottlenecks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_support::{
+        EPOCH, create_replicas, create_report, create_session, create_status,
+    };
+
+    fn get_node(partition: u16, replica: u16) -> NodeId {
+        NodeId::State { partition, replica }
+    }
 
     const MIN_AGE: Duration = Duration::from_millis(60);
 
     fn list_explained(bottlenecks: &Bottlenecks, now: Timestamp) -> [bool; 3] {
         use SliceProgress::{AwaitingValues, Computing, Finished};
+        let replicas = create_replicas(Default::default());
+        let disks = bottlenecks.classify_disks(now, (EPOCH, &replicas), &create_session());
         [AwaitingValues, Finished, Computing].map(|progress| {
             let host = HostEvidence {
                 shard: 0,
                 progress: Some(progress),
                 job_count: 0,
             };
-            bottlenecks.explains_delay(now, &host, true)
+            bottlenecks.explains_delay(now, &host, disks, true)
         })
     }
 
@@ -128,11 +191,40 @@ mod tests {
     #[test]
     fn disks_explain_only_a_wait_for_values_and_only_while_they_advance() {
         let mut bottlenecks = Bottlenecks::default();
-        bottlenecks.record_disk_progress(Timestamp::ZERO);
+        bottlenecks.record_disk_progress(Timestamp::ZERO, get_node(0, 0));
         assert_eq!(
             list_explained(&bottlenecks, Timestamp::ZERO),
             [true, false, false]
         );
         assert_eq!(list_explained(&bottlenecks, PROGRESS_TIMEOUT), [false; 3]);
+    }
+
+    #[test]
+    fn only_the_disks_that_a_block_needs_explain_its_delay() {
+        use DiskActivity::{Idle, InEveryPartition, InSomePartition};
+        // Replica 2 of partition 0 is behind its peers.
+        for (readers, is_second_logged, expected) in [
+            (&[(0, 2)][..], false, Idle),
+            (&[(0, 1)], false, InSomePartition),
+            (&[(0, 2), (1, 2)], false, InSomePartition),
+            (&[(0, 1), (1, 2)], false, InEveryPartition),
+            (&[(0, 1)], true, InEveryPartition),
+            (&[(1, 2)], true, Idle),
+        ] {
+            let report = is_second_logged.then(|| create_report(&[1]));
+            let mut replicas = create_replicas([None, None, None, report.clone(), report, None]);
+            for index in 0..2 {
+                let mut status = create_status(None);
+                (status.sequence, status.headers[0].version.height) = (2, 5);
+                replicas.record_status(get_node(0, index), status, 0, 5);
+            }
+            let mut bottlenecks = Bottlenecks::default();
+            for &(partition, replica) in readers {
+                bottlenecks.record_disk_progress(Timestamp::ZERO, get_node(partition, replica));
+            }
+            let disks =
+                bottlenecks.classify_disks(Timestamp::ZERO, (EPOCH, &replicas), &create_session());
+            assert_eq!(disks, expected, "{readers:?} {is_second_logged}");
+        }
     }
 }

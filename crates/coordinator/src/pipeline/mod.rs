@@ -214,8 +214,10 @@ impl Pipeline {
         self.attempts.forecaster.repeat_forecast(shard, outbox);
     }
 
-    pub(crate) fn record_disk_progress(&mut self, now: Timestamp) {
-        self.recovery.bottlenecks_mut().record_disk_progress(now);
+    pub(crate) fn record_disk_progress(&mut self, now: Timestamp, replica: NodeId) {
+        self.recovery
+            .bottlenecks_mut()
+            .record_disk_progress(now, replica);
     }
 
     /// Returns for how long the oldest planning job has run.

@@ -353,6 +353,8 @@ impl Recovery {
         findings.has_long_queue |= queue_delay >= Some(TIMING.response_timeout);
         let mut stragglers = collect_evidence(attempt, revision, context);
         let mut slices = find_stragglers(&stragglers);
+        let replicas = (context.epoch, context.replicas);
+        let disks = (self.bottlenecks).classify_disks(now, replicas, &session.id());
         let is_queued = |slice: &u16| {
             let (host, backlogs) = (&stragglers[slice].newest, context.outbox.backlogs());
             let is_receiving = backlogs.is_sending_block(
@@ -361,10 +363,11 @@ impl Recovery {
                 session.id().height,
                 TIMING.max_backoff / 2,
             );
-            self.bottlenecks.explains_delay(now, host, is_receiving)
+            self.bottlenecks
+                .explains_delay(now, host, disks, is_receiving)
         };
         if slices.iter().all(is_queued)
-            && (!slices.is_empty() || self.bottlenecks.is_advancing(now))
+            && (!slices.is_empty() || self.bottlenecks.is_advancing(now, disks))
         {
             watch.record_progress(now);
             findings.has_long_queue |= now >= attempt.started_at() + TIMING.max_backoff / 2;

@@ -20,6 +20,8 @@ pub(crate) struct Partition {
     target: PartitionTarget,
     /// A leader's current record. Any other coordinator has the latest reported one.
     record: MembershipRecord,
+    /// Whether only empty voters completed a majority for the predecessor of `record`.
+    is_record_provisional: bool,
     /// The configured replicas: the members of `record`, and then the others, each by index.
     replicas: Vec<Replica>,
     member_count: usize,
@@ -33,6 +35,7 @@ impl Partition {
             index,
             record: MembershipRecord::new(0, 0, target.set.clone()),
             target: target.clone(),
+            is_record_provisional: false,
             replicas: Vec::new(),
             member_count: 0,
             origin: None,
@@ -112,8 +115,25 @@ impl Partition {
 
     /// Applies `record` to every later commit and quorum.
     pub(crate) fn set_record(&mut self, record: MembershipRecord) {
-        self.record = record;
+        (self.record, self.is_record_provisional) = (record, false);
         self.sort_replicas();
+    }
+
+    /// As [`Self::set_record`], for the successor of the leader's record.
+    pub(crate) fn issue_record(&mut self, record: MembershipRecord) {
+        let is_provisional = !self.is_record_durable();
+        self.set_record(record);
+        self.is_record_provisional = is_provisional;
+    }
+
+    /// Returns whether a verified majority of each set has synced the leader's record.
+    pub(crate) fn is_record_durable(&self) -> bool {
+        self.has_majority(|replica| replica.has_synced(&self.record))
+    }
+
+    /// Returns whether blocks may commit. A majority has then synced the record or its predecessor.
+    pub(crate) fn is_record_applicable(&self) -> bool {
+        !self.is_record_provisional || self.is_record_durable()
     }
 
     fn sort_replicas(&mut self) {

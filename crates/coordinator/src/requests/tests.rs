@@ -76,7 +76,7 @@ fn create_confirming_replicas() -> Replicas {
     for node in create_topology().list_state_nodes() {
         let mut status = create_status(None);
         status.heartbeat.sequence = u64::MAX;
-        replicas.record_status(node, status, 1);
+        replicas.record_status(node, status, 1, 0);
     }
     replicas
 }

@@ -51,7 +51,7 @@ fn create_status() -> Message {
         versions: Vec::new(),
         missing_slices: Vec::new(),
         damage: None,
-        is_log_stalled: false,
+        is_stalled: false,
         is_demotion_awaited: false,
         window_bytes: u64::MAX,
         read_rate: 0,

@@ -28,6 +28,7 @@ impl Scenario {
         scenario.draw_long_jobs(&mut Random::new(seed, 111));
         scenario.draw_rules_change(&mut Random::new(seed, 131));
         scenario.draw_busy_leader(&mut Random::new(seed, 143));
+        scenario.draw_stalled_replica(&mut Random::new(seed, 125));
         scenario.draw_preloading(&mut Random::new(seed, 142));
         let random = &mut Random::new(seed, 117);
         if random.draw_bool(0.2) {

@@ -148,13 +148,14 @@ impl Peers {
         }
     }
 
-    /// Restarts the timer of the outstanding request while its reply may be arriving.
-    pub(super) fn observe_transfers(&mut self, now: Timestamp, backlogs: &Backlogs) {
-        if let Some(request) = &mut self.outstanding
-            && backlogs.measure_transfer(now, request.peer) == Some(Duration::MAX)
-        {
-            request.advanced_at = now;
-        }
+    /// Restarts the timer of the outstanding request while its reply may be arriving, and returns
+    /// whether it may.
+    pub(super) fn observe_transfers(&mut self, now: Timestamp, backlogs: &Backlogs) -> bool {
+        let is_arriving = |request: &&mut OutstandingRequest| {
+            backlogs.measure_transfer(now, request.peer) == Some(Duration::MAX)
+        };
+        let request = self.outstanding.as_mut().filter(is_arriving);
+        request.map(|it| it.advanced_at = now).is_some()
     }
 
     /// Handles the outstanding request's deadline, and returns whether a request may be sent now.

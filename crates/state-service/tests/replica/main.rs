@@ -12,6 +12,7 @@ mod leader;
 mod maintenance;
 mod memory;
 mod paging;
+mod progress;
 mod queries;
 mod recovery;
 mod reports;

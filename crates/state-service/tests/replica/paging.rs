@@ -10,7 +10,7 @@ use crate::leader::{SHARD, list_keys};
 /// Holds the index of the 40 records, but not the records.
 const MEMORY_BYTES: u64 = 1700;
 
-fn create_paged_cluster(replica_count: usize) -> Cluster {
+pub(crate) fn create_paged_cluster(replica_count: usize) -> Cluster {
     let mut cluster = Cluster::create_stopped(replica_count);
     let storage = &mut cluster.options.storage;
     (storage.memory_bytes, storage.segment_count) = (MEMORY_BYTES, Some(1));

@@ -86,13 +86,13 @@ fn log_write_that_does_not_finish_is_reported() {
     let mut cluster = Cluster::create_voting(1);
     cluster.nodes[0].deferred_classes = vec![JobClass::Log];
     cluster.execute_block(cluster.leader.get_committed(), 0, true);
-    assert!(!cluster.probe_status(0).is_log_stalled);
+    assert!(!cluster.probe_status(0).is_stalled);
     cluster.advance_time(1000);
-    assert!(cluster.probe_status(0).is_log_stalled);
+    assert!(cluster.probe_status(0).is_stalled);
     let response = cluster.send_request(0, ReplicaRequest::Recovery(RecoveryRequest::GetEvidence));
     assert!(matches!(response, Ok(ReplicaResponse::Evidence(it)) if it.is_log_stalled));
     cluster.release_jobs(0);
-    assert!(!cluster.probe_status(0).is_log_stalled);
+    assert!(!cluster.probe_status(0).is_stalled);
 }
 
 #[test]

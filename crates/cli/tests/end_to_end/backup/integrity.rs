@@ -162,16 +162,6 @@ fn single_run_replaces_a_damaged_base_and_the_list_succeeds_again() {
     }
 }
 
-/// Compiles the library `name` beside this file, and returns its path for `LD_PRELOAD`.
-fn compile_library(fixture: &Fixture, name: &str) -> PathBuf {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/backup");
-    let (source, library) = (directory.join(name), fixture.directory.path().join(name));
-    let mut command = Command::new("cc");
-    command.args(["-shared", "-fPIC", "-o"]).arg(&library);
-    run_successfully(command.arg(source.with_extension("c")).arg("-ldl"));
-    library
-}
-
 #[test]
 fn backup_restores_its_latest_height_without_an_object_that_it_cannot_read() {
     for (log_name, is_continuous) in [
@@ -185,7 +175,7 @@ fn backup_restores_its_latest_height_without_an_object_that_it_cannot_read() {
         back_up_prefix(&fixture, 8, "");
         let location = get_location(&fixture).canonicalize().unwrap();
         let path = log_name.map_or_else(|| get_first_part(&location), |it| location.join(it));
-        let library = compile_library(&fixture, "bad_sector");
+        let library = fixture.compile_library("backup/bad_sector.c");
         let add_fault = |mut command: Command| {
             command.envs([("LD_PRELOAD", &library), ("UNREADABLE_PATH", &path)]);
             command
@@ -211,7 +201,7 @@ fn backup_restores_its_latest_height_without_an_object_that_it_cannot_read() {
 /// Returns `command` with a fault that fails every read of the object `name` of the backup.
 fn inject_read_error(fixture: &Fixture, mut command: Command, name: &str) -> Command {
     let path = get_location(fixture).join(name).canonicalize().unwrap();
-    let library = compile_library(fixture, "bad_sector");
+    let library = fixture.compile_library("backup/bad_sector.c");
     command.envs([("LD_PRELOAD", library), ("UNREADABLE_PATH", path)]);
     command
 }
@@ -301,7 +291,7 @@ fn incomplete_listing_deletes_no_object() {
     let location = get_location(&fixture).canonicalize().unwrap();
     let (files, library) = (
         list_files(&location),
-        compile_library(&fixture, "incomplete_listing"),
+        fixture.compile_library("backup/incomplete_listing.c"),
     );
     for directory in ["segments/000000000007", "bases"].map(|it| location.join(it)) {
         let mut command = create_backup_command(&fixture, "--once");

@@ -22,7 +22,7 @@ use crate::fixture::{
 
 const LAYOUT: &str = "--coordinators 1 --shards 1 --partitions 1 --replicas";
 
-fn get_replica(replica: u16) -> NodeId {
+pub(super) fn get_replica(replica: u16) -> NodeId {
     NodeId::State {
         partition: 0,
         replica,
@@ -366,11 +366,13 @@ fn lost_replica_moves_while_its_peers_have_revoked_keys() {
 #[test]
 fn spare_replaces_a_silent_replica_which_is_then_removed() {
     let mut fixture = start_cluster(3);
-    fixture.complete_change("add-spare 0");
+    (0..2).for_each(|_| fixture.complete_change("add-spare 0"));
     assert_eq!(fixture.get_status()["replicas"][3]["standing"], "spare");
-    fixture.supervisor.kill_node(get_replica(0)).unwrap();
-    fixture.wait_for_voters(&[1, 2, 3]);
-    fixture.complete_change("remove state-0-0");
+    // The first spare is lost too, so it must not become the successor.
+    (fixture.supervisor.kill_nodes([0, 3].map(get_replica))).unwrap();
+    fixture.wait_for_voters(&[1, 2, 4]);
+    assert_eq!(fixture.change_cluster("remove state-0-0"), [get_replica(4)]);
+    fixture.complete_change("remove state-0-3");
     fixture.supervisor.kill_node(get_replica(1)).unwrap();
     fixture.submit_prefix(2);
 }

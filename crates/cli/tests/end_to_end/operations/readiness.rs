@@ -13,7 +13,7 @@ use tonic_health::pb::{
 
 use crate::fixture::{Fixture, Process, TIMEOUT, assert_refused, wait_until};
 
-const PORT_OFFSET: u16 = 20;
+pub(super) const PORT_OFFSET: u16 = 20;
 const REPLICA: NodeId = NodeId::State {
     partition: 0,
     replica: 0,
@@ -28,7 +28,7 @@ fn create_fixture(port_offset: u16) -> Fixture {
 }
 
 /// Returns the HTTP status of `path`, or `None` if the node does not answer.
-fn get_http_status(fixture: &Fixture, node: NodeId, path: &str) -> Option<u16> {
+pub(super) fn get_http_status(fixture: &Fixture, node: NodeId, path: &str) -> Option<u16> {
     let port = fixture.cluster.config.nodes[&node].port + PORT_OFFSET;
     let (mut stream, mut response) = (TcpStream::connect(("127.0.0.1", port)).ok()?, String::new());
     write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").ok()?;
@@ -37,7 +37,7 @@ fn get_http_status(fixture: &Fixture, node: NodeId, path: &str) -> Option<u16> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn get_grpc_status(fixture: &Fixture) -> Option<i32> {
+pub(super) async fn get_grpc_status(fixture: &Fixture) -> Option<i32> {
     let mut client = HealthClient::new(fixture.open_client().get_channel(REPLICA).unwrap());
     Some(
         client

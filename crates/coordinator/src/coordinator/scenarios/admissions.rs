@@ -84,7 +84,7 @@ fn confirms_epoch(answers: &str, first_sequence: u64) -> bool {
         };
         coordinator
             .replicas
-            .record_status(node, status, known_since);
+            .record_status(node, status, known_since, 0);
     }
     coordinator.replicas.confirms_epoch(EPOCH, 10)
 }

@@ -174,3 +174,20 @@ fn slow_adoption_excludes_its_only_source_only_beside_a_verified_quorum() {
         assert_eq!(start.height, start_height);
     }
 }
+
+#[test]
+fn crash_loop_of_one_replica_does_not_prolong_the_wait_for_a_silent_shard() {
+    let mut fixture = Fixture::new("uuuu");
+    fixture.witnesses.remove(&SHARD);
+    for restart_count in 0..5 {
+        assert!(!fixture.is_active(), "after {restart_count} restarts");
+        // The new process reads the promise from its disk.
+        let epoch = fixture.statuses[&get_node(0, 3)].promised_epoch;
+        fixture.start_replicas("...u");
+        fixture.update_replica(3, |it| {
+            (it.promised_epoch, it.promise_incarnation) = (epoch, None)
+        });
+        fixture.run_milliseconds(450);
+    }
+    assert!(fixture.is_active());
+}

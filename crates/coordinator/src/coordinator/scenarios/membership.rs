@@ -6,17 +6,17 @@ use kiroa_types::{BlockContext, Run};
 use super::*;
 
 impl Fixture {
-    fn is_target_reached(&self) -> bool {
+    pub(super) fn is_target_reached(&self) -> bool {
         let partitions = self.coordinator.describe_cluster().partitions;
         partitions.iter().all(|it| it.is_target_reached)
     }
 
-    fn get_standing(&self, index: usize) -> Option<Standing> {
+    pub(super) fn get_standing(&self, index: usize) -> Option<Standing> {
         self.coordinator.describe_cluster().replicas[index].standing
     }
 
     /// Publishes a revision with the spares `indexes`.
-    fn set_spares(&mut self, indexes: &[u16]) {
+    pub(super) fn set_spares(&mut self, indexes: &[u16]) {
         for target in &mut self.members.targets {
             target.spares = indexes.iter().copied().collect();
         }
@@ -37,7 +37,7 @@ fn voter_is_demoted_after_2_seconds_and_promoted_in_the_round_after_its_return()
     for is_disk_hung in [false, true] {
         let mut fixture = start_leader("vvv");
         fixture.disconnected.extend((!is_disk_hung).then_some(2));
-        fixture.update_replica(2, |it| it.is_log_stalled = is_disk_hung);
+        fixture.update_replica(2, |it| it.is_stalled = is_disk_hung);
         fixture.run_milliseconds(1900);
         assert_eq!(fixture.list_voters(), [0, 1, 2]);
         fixture.run_milliseconds(200);
@@ -300,9 +300,7 @@ fn status_counts_no_voter_whose_disk_hangs() {
     for (replicas, has_majority) in [("vvvvv", true), ("vvv", false)] {
         let mut fixture = start_leader(replicas);
         let set_stalls = |fixture: &mut Fixture, is_stalled| {
-            (1..3).for_each(|index| {
-                fixture.update_replica(index, |it| it.is_log_stalled = is_stalled)
-            });
+            (1..3).for_each(|index| fixture.update_replica(index, |it| it.is_stalled = is_stalled));
         };
         let count_voting = |fixture: &Fixture| {
             let standings = (0..replicas.len()).map(|index| fixture.get_standing(index));
@@ -327,10 +325,10 @@ fn status_counts_no_voter_whose_disk_hangs() {
 #[test]
 fn promoted_replica_is_reported_as_voting_only_once_it_has_the_final_record() {
     let mut fixture = start_leader("vvv");
-    fixture.update_replica(2, |it| it.is_log_stalled = true);
+    fixture.update_replica(2, |it| it.is_stalled = true);
     fixture.run_milliseconds(2200);
     fixture.lagging.insert(2);
-    fixture.update_replica(2, |it| it.is_log_stalled = false);
+    fixture.update_replica(2, |it| it.is_stalled = false);
     fixture.run_milliseconds(100);
     assert_eq!(fixture.list_voters(), [0, 1, 2]);
     assert_eq!(fixture.get_standing(2), Some(Standing::Learner));
@@ -493,4 +491,113 @@ fn learner_gets_outputs_only_once_it_has_a_state() {
             PartitionReplicas { voters, learners }
         );
     }
+}
+
+#[test]
+fn leader_with_an_older_revision_demotes_and_promotes_and_keeps_the_revision() {
+    let mut fixture = start_leader("vvv");
+    let previous_members = fixture.members.clone();
+    fixture.publish_members();
+    fixture.run_milliseconds(100);
+    fixture.members = previous_members;
+    fixture.restart_coordinator();
+    fixture.disconnected.insert(2);
+    fixture.run_milliseconds(2500);
+    assert_eq!(fixture.list_voters(), [0, 1]);
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(200);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+    assert_eq!(fixture.records.last().unwrap().config_revision, 1);
+}
+
+#[test]
+fn successor_replaces_the_leaving_voter_in_its_zone_or_on_its_host() {
+    // Replicas 0 and 1 move to 3 and 4, and only 3 runs.
+    for (zones, hosts, expected) in [
+        ("abcab", "vwxyz", [1, 2, 3]),
+        ("abcba", "vwxyz", [0, 2, 3]),
+        ("aabaa", "vwxvz", [1, 2, 3]),
+    ] {
+        let mut fixture = start_leader("vvv");
+        fixture.start_replicas("...e");
+        fixture.set_target(&[2, 3, 4]);
+        for target in &mut fixture.members.targets {
+            target.zones = (0..).zip(zones.chars().map(String::from)).collect();
+            target.hosts = (0..).zip(hosts.chars().map(String::from)).collect();
+        }
+        fixture.publish_members();
+        fixture.run_milliseconds(500);
+        assert_eq!(fixture.list_voters(), expected, "{zones} {hosts}");
+    }
+}
+
+#[test]
+fn new_replica_votes_only_once_the_shards_have_its_address() {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".e");
+    fixture.set_target(&[1]);
+    fixture.shard_revision = Some(0);
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.get_standing(1), Some(Standing::Learner));
+    assert_eq!(fixture.list_voters(), [0]);
+    fixture.shard_revision = Some(1);
+    fixture.run_milliseconds(300);
+    assert_eq!(fixture.list_voters(), [1]);
+}
+
+#[test]
+fn decrease_of_the_tolerance_waits_for_the_min_tolerance_of_a_leaving_voter_that_must_stay() {
+    let mut fixture = start_leader("vvv");
+    fixture.disconnected.insert(0);
+    fixture.run_milliseconds(2200);
+    fixture.set_target(&[0]);
+    fixture.run_milliseconds(1000);
+    assert_eq!(fixture.list_voters(), [1, 2]);
+    fixture.update_replica(1, |it| it.min_tolerance = 0);
+    fixture.run_milliseconds(100);
+    assert_eq!(fixture.list_voters(), [1]);
+}
+
+/// Replica 0 is demoted and has returned, and replica 1 has lost its disk and never finishes its copy.
+fn start_with_empty_voter() -> Fixture {
+    let mut fixture = start_leader("vvv");
+    fixture.disconnected.insert(0);
+    fixture.run_milliseconds(2200);
+    fixture.start_replicas(".e.");
+    fixture.lagging.insert(1);
+    fixture.disconnected.clear();
+    fixture
+}
+
+#[test]
+fn demoted_replica_is_promoted_beside_an_empty_voter_also_during_an_adoption() {
+    for has_takeover in [false, true] {
+        let mut fixture = start_with_empty_voter();
+        if has_takeover {
+            fixture.restart_coordinator();
+        }
+        fixture.run_milliseconds(800);
+        assert_eq!(fixture.list_voters(), [0, 1, 2]);
+        assert_eq!(fixture.coordinator.find_problem(), None);
+    }
+}
+
+/// It could otherwise be verified with the previous record, and hide the next one from a quorum.
+#[test]
+fn p3_empty_voter_counts_only_for_a_record_that_it_has_received() {
+    let mut fixture = start_with_empty_voter();
+    let is_joint = |fixture: &Fixture| {
+        let partition = fixture.coordinator.replicas.get_first_partition();
+        partition.record().next_set.is_some()
+    };
+    while !is_joint(&fixture) {
+        assert!(
+            fixture.coordinator.now < TIMING.max_backoff,
+            "no joint record was issued"
+        );
+        fixture.run_milliseconds(1);
+    }
+    fixture.disconnected.insert(1);
+    fixture.run_milliseconds(900);
+    assert!(is_joint(&fixture));
 }

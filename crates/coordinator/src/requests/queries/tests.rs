@@ -41,7 +41,7 @@ fn run_with_replicas(
         if let Some(height) = watermarks[index % 3] {
             let mut status = create_status(None);
             status.headers = vec![create_header(height)];
-            replicas.record_status(node, status, 1);
+            replicas.record_status(node, status, 1, 0);
         }
     }
     test(&mut RequestContext {
@@ -245,7 +245,7 @@ fn assert_silent_voter_delays_only_the_first_result(heartbeat_latency: Duration)
                     status.headers = vec![create_header(1000)];
                     status.heartbeat.sequence =
                         to_sequence(now - heartbeat_latency * is_silent.into());
-                    replicas.record_status(node, status, 1);
+                    replicas.record_status(node, status, 1, 0);
                 }
                 let context = &mut RequestContext {
                     now,
