@@ -12,6 +12,7 @@ use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
 use kiroa_node::STARTUP_EXIT_CODE;
 use kiroa_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
@@ -110,7 +111,7 @@ fn up_starts_the_successor_of_a_sole_replica_and_does_not_restart_the_old_one() 
     let mut fixture = Fixture::create("tiny", &format!("{LAYOUT} 1"));
     let mut command = fixture.create_command("up --log-dir");
     command.arg(fixture.directory.path().join("logs"));
-    let up = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    let mut up = Process(command.stderr(Stdio::null()).spawn().unwrap());
     fixture.submit_prefix(2);
     assert_eq!(fixture.change_cluster("move state-0-0"), [get_replica(1)]);
     assert_eq!(fixture.change_cluster("move state-0-0"), [get_replica(1)]);
@@ -126,7 +127,9 @@ fn up_starts_the_successor_of_a_sole_replica_and_does_not_restart_the_old_one() 
     let log = fs::read_to_string(fixture.supervisor.get_log_path(get_replica(0)).unwrap());
     assert_eq!(log.unwrap().matches("listening").count(), 1);
 
-    drop(up);
+    // After SIGKILL, its nodes could still hold the locks of their directories.
+    kill_process(Pid::from_child(&up.0), Signal::TERM).unwrap();
+    up.0.wait().unwrap();
     fs::remove_dir_all(fixture.cluster.get_data_directory(get_replica(0))).unwrap();
     fixture.start_all_nodes();
     fixture.assert_height(3);
