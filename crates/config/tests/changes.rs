@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use kiroa_config::{
     ClientRole, Cluster, ClusterEditor, ClusterSpec, ConfigError, DirectoryWatcher, Hosts,
-    Identity, RevocationsIntegrity, StatelessRole, Tuning, build_topology, write_cluster,
+    Identity, NodeAddress, RevocationsIntegrity, StatelessRole, Tuning, build_topology,
+    write_cluster,
 };
 use kiroa_types::{Hash, Header, NodeId};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -883,4 +884,32 @@ fn older_copy_gives_no_bundle_a_key_that_its_configuration_revokes() {
             credentials.check_holder(credentials.holder()).unwrap();
         }
     }
+}
+
+#[test]
+fn new_node_gets_no_port_that_conflicts_with_the_probes_of_another() {
+    let (directory, mut cluster) = create_cluster();
+    (cluster
+        .config
+        .tuning
+        .apply_assignment("health.port_offset=10"))
+    .unwrap();
+    fs::write(
+        directory.path().join("cluster.toml"),
+        cluster.config.to_toml(),
+    )
+    .unwrap();
+    let mut editor = ClusterEditor::open(directory.path()).unwrap();
+    let NodeAddress { host, port } = &cluster.config.nodes[&REPLICA];
+    for port in [port - 10, port + 10] {
+        let error = add_shard(&mut editor, host, Some(port)).unwrap_err();
+        assert!(error.to_string().contains("health.port_offset"), "{error}");
+    }
+    (0..25).for_each(|_| add_shard(&mut editor, host, None).unwrap());
+    let addresses = editor.config().nodes.values().filter(|it| it.host == *host);
+    let ports = Vec::from_iter(addresses.map(|it| it.port));
+    assert!(
+        !ports.iter().any(|port| ports.contains(&(port + 10))),
+        "{ports:?}"
+    );
 }

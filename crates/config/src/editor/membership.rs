@@ -6,7 +6,7 @@ use kiroa_types::NodeId;
 
 use super::{ClusterEditor, reject};
 use crate::{
-    ConfigError, Holder, Identity, NodeAddress,
+    ClusterConfig, ConfigError, Holder, Identity, NodeAddress,
     placement::{check_hosts, holds_same_partition},
 };
 
@@ -17,6 +17,18 @@ pub enum StatelessRole {
     Coordinator,
     /// A shard.
     Shard,
+}
+
+impl ClusterConfig {
+    /// Returns a node that serves its probes on `port` of `host`, or listens where `node` then would.
+    fn find_probe_conflict(&self, node: NodeId, host: &str, port: u16) -> Option<NodeId> {
+        let mut settings = self.tuning.iter_settings();
+        let (_, text) = settings.find(|(name, _)| name == "health.port_offset")?;
+        let offset = text.parse().ok().filter(|&it: &u16| it > 0)?;
+        let mut others = self.nodes.iter().filter(|&(&other, _)| other != node);
+        let other = others.find(|(_, it)| it.host == host && it.port.abs_diff(port) == offset);
+        other.map(|(&other, _)| other)
+    }
 }
 
 impl ClusterEditor {
@@ -36,8 +48,10 @@ impl ClusterEditor {
             None => list_ports().min(),
         };
         let mempool_port = self.cluster.read_mempool_port();
-        let default_port =
-            default_port.and_then(|first| (first..=u16::MAX).find(|&it| Some(it) != mempool_port));
+        let is_free = |&port: &u16| {
+            Some(port) != mempool_port && config.find_probe_conflict(node, host, port).is_none()
+        };
+        let default_port = default_port.and_then(|first| (first..=u16::MAX).find(is_free));
         let Some(port) = port.or(default_port).filter(|&port| port > 0) else {
             return reject(format!("{node} needs a port from 1 to 65535 on {host}"));
         };
@@ -48,6 +62,11 @@ impl ClusterEditor {
         if Some(port) == mempool_port && address.get_loopback_ip().is_some() {
             return reject(format!(
                 "{node} cannot have port {port}, which is the mempool's"
+            ));
+        }
+        if let Some(other) = config.find_probe_conflict(node, host, port) {
+            return reject(format!(
+                "{node} cannot have port {port}, which differs from that of {other} by health.port_offset"
             ));
         }
         let mut others = config.clone();
