@@ -1,14 +1,14 @@
-# Queries stop commits on a slow disk (open)
+# Queries stopped commits on a slow disk
 
-**Found by** the simulator's backlog phase: with queries, 6 of 1,500 seeds committed nothing for 30 s. The phase has skipped seeds with queries
-since, so the random seeds do not cover this.
+**Found by** the simulator's backlog phase: with queries, 6 of 1,500 seeds committed nothing for 30 s. With disks of 5 reads a second and about 45 queries a second, 7 of 7 seeds stopped.
 
-**How it shows.** Disks complete 5 reads a second, and a client sends about 45 queries a second. In 7 of 7 seeds, at most one block commits
-before 30 s pass without one. Without the queries, the same seeds commit their 18 blocks.
+**Cause.** A replica started up to 256 queries at once, and their reads preceded those of blocks. A node has three query threads, so a real disk suffers less; that was not measured.
 
-**Cause.** Nothing bounds the queries by the disk's rate, and their reads have no lower priority than those of blocks. The simulated disk serves
-reads strictly in order; this was not measured on a real disk.
+**Fix.** A paged replica runs one query of its coordinators at a time while it has a final block or a disk job, and four otherwise.
 
-**Not fixed.** Limit the query rate.
+**Wrong guesses.** Limiting only the lookups of keys, and then all queries, still left a seed stopped. The simulated disk started a block's job only when it was idle, so one query and one merge in turn
+excluded it for good. A real disk thread issues its reads beside theirs. The job now waits only for the previous disk job, and its reads queue behind all earlier ones. With only that correction, seed 0 stops at height 0.
 
-**Test.** The expected failure `blocks_commit_while_queries_saturate_slow_disks` runs each seed without queries first. No test shows the same on a slow link.
+**Cost.** While blocks are in progress, a paged replica answers fewer queries a second.
+
+**Test.** `blocks_commit_while_queries_saturate_slow_disks`. The drawn backlogs on slow disks now include seeds with queries; those on slow links do not.

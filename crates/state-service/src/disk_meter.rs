@@ -34,6 +34,10 @@ impl DiskMeter {
         self.job_count += 1;
     }
 
+    pub(crate) fn has_job(&self) -> bool {
+        self.job_count > 0
+    }
+
     pub(crate) fn finish_job(&mut self) {
         self.job_count -= 1;
     }

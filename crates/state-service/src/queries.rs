@@ -1,6 +1,6 @@
 //! Questions about committed data, from coordinators and from clients.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use kiroa_protocol::{HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
 use kiroa_storage::{CommittedHeader, TransferPiece, TransferRequest};
@@ -18,6 +18,9 @@ use crate::{
 
 /// Bound on the number of running queries and client requests.
 const MAX_RUNNING_QUERIES: usize = 256;
+/// Bound on the queries of coordinators that a paged replica runs between blocks. It keeps a node's query
+/// threads busy, and is all that the next block can find ahead of it at the disk.
+const MAX_PAGED_LOOKUPS: usize = 4;
 
 /// A client's request to a replica. Unless stated otherwise, only a verified one answers with data.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -206,11 +209,23 @@ pub(crate) struct Queries {
     running_count: usize,
     /// Those of the running lookups that coordinators sent.
     running_ids: BTreeSet<(NodeId, HeartbeatId)>,
+    /// A paged replica's queries from coordinators that wait for their turn at the disk. They count as running.
+    waiting_lookups: VecDeque<((NodeId, HeartbeatId), QueryAction)>,
+    /// Those that have had their turn, and have not finished.
+    reading_ids: BTreeSet<(NodeId, HeartbeatId)>,
     actions: Vec<QueryAction>,
 }
 
 impl Queries {
-    pub(crate) fn drain_actions(&mut self) -> impl Iterator<Item = QueryAction> {
+    /// While the replica `has_block` that may read the disk, queries take turns with it, one at a time.
+    pub(crate) fn drain_actions(&mut self, has_block: bool) -> impl Iterator<Item = QueryAction> {
+        let max_count = if has_block { 1 } else { MAX_PAGED_LOOKUPS };
+        while self.reading_ids.len() < max_count
+            && let Some((id, action)) = self.waiting_lookups.pop_front()
+        {
+            self.reading_ids.insert(id);
+            self.actions.push(action);
+        }
         self.actions.drain(..)
     }
 
@@ -243,11 +258,15 @@ impl Queries {
         state: Option<&LoadedState>,
     ) {
         // A coordinator repeats a slow query. Running it again would only make all queries slower.
+        let is_paged = state.is_some_and(|state| !state.chain().store().is_resident());
         let address_answer = move |answer| Answer::Query(coordinator, id, answer);
         if !self.running_ids.contains(&(coordinator, id))
             && self.start_lookup(state, |state| prepare_query(state, query), address_answer)
         {
             self.running_ids.insert((coordinator, id));
+            if let Some(action) = self.actions.pop_if(|_| is_paged) {
+                self.waiting_lookups.push_back(((coordinator, id), action));
+            }
         }
     }
 
@@ -268,6 +287,7 @@ impl Queries {
         self.running_count -= 1;
         if let Answer::Query(coordinator, id, _) = answer {
             self.running_ids.remove(&(coordinator, id));
+            self.reading_ids.remove(&(coordinator, id));
         }
         self.actions.push(QueryAction::Send(answer));
     }

@@ -16,9 +16,7 @@ const MIN_CLIENT_WINDOW: u64 = 8;
 impl Scenario {
     /// Appends such a phase to some scenarios.
     pub(super) fn draw_backlog(&mut self, random: &mut Random) {
-        // No window bounds the client's queries, so they alone would exceed these rates.
-        let has_queries = self.client.query_probability > 0.0;
-        if self.client.window < MIN_CLIENT_WINDOW || has_queries || !random.draw_bool(0.6) {
+        if self.client.window < MIN_CLIENT_WINDOW || !random.draw_bool(0.6) {
             return;
         }
         let is_paged = self.options.replica.storage.memory_bytes < u64::MAX;
@@ -28,6 +26,9 @@ impl Scenario {
                 NodeSet::Replicas,
                 FaultKind::LimitReadRate(reads_per_second),
             )
+        } else if self.client.query_probability > 0.0 {
+            // No window bounds the client's queries, and a link gives them the priority of blocks.
+            return;
         } else {
             let action = FrameAction::LimitRate(random.choose_item(&[24_000, 100_000, 500_000]));
             let filter = FrameFilter::Connection(Connection::Bulk);

@@ -119,7 +119,7 @@ impl World<'_> {
             processor.running_job_count += 1;
             (self.queue).push_event(self.now + duration, Event::ReleaseCore(index));
         }
-        duration + self.charge_reads(index)
+        duration + self.charge_reads(index, class)
     }
 
     pub(super) fn start_starvation(&mut self, index: usize, slowdown: u32, end: Timestamp) {

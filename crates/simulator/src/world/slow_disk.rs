@@ -1,5 +1,5 @@
 //! A disk that completes a limited number of reads a second. As in a node's pool, the waiting job of
-//! the lowest height is next.
+//! the lowest height follows the running disk job, and its reads queue behind those of other classes.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -22,13 +22,15 @@ pub(super) struct SlowDisk {
     read_count: u64,
     /// When the reads of the jobs so far are complete.
     idle_at: Timestamp,
+    /// When the reads of the last disk job are complete.
+    job_end: Timestamp,
     end: Timestamp,
 }
 
 impl SlowDisk {
-    /// Returns when the disk is next idle, if it is busy at `now`.
+    /// Returns when the next disk job can start, if that is after `now`.
     fn find_idle_time(&self, now: Timestamp) -> Option<Timestamp> {
-        Some(self.idle_at).filter(|&time| now < time)
+        Some(self.job_end).filter(|&time| now < time)
     }
 }
 
@@ -71,12 +73,13 @@ impl World<'_> {
             read_time: Duration::from_secs(1) / reads_per_second,
             read_count: disk.get_read_count(),
             idle_at: self.now,
+            job_end: self.now,
             end,
         });
     }
 
     /// Returns how long the job that has just run waits for its reads.
-    pub(super) fn charge_reads(&mut self, index: usize) -> Duration {
+    pub(super) fn charge_reads(&mut self, index: usize, class: JobClass) -> Duration {
         let (now, slow_disk) = (self.now, &mut self.nodes[index].processor.slow_disk);
         let Some(mut slow_disk) = slow_disk.take().filter(|it| now < it.end) else {
             return Duration::ZERO;
@@ -86,6 +89,9 @@ impl World<'_> {
         slow_disk.read_count = total_count;
         slow_disk.idle_at = slow_disk.idle_at.max(now) + slow_disk.read_time * read_count;
         let wait = (slow_disk.idle_at - now) * (read_count > 0).into();
+        if let JobClass::Disk { .. } = class {
+            slow_disk.job_end = now + wait;
+        }
         self.nodes[index].processor.slow_disk = Some(slow_disk);
         wait
     }

@@ -253,10 +253,8 @@ fn backlog_that_exceeds_the_cache_takes_the_reads_of_one_block_at_a_time() {
     assert_backlog_is_efficient(&scenario, "node.bucket_reads", 3);
 }
 
-/// A known issue; see docs/known-issues.md. The reads of queries have no lower priority than those of
-/// blocks, and here they alone exceed the disks' rate.
+/// The reads of the queries alone exceed the disks' rate.
 #[test]
-#[should_panic(expected = "with queries: progress: no block is acknowledged")]
 fn blocks_commit_while_queries_saturate_slow_disks() {
     let mut scenario = build_disk_scenario(4, Duration::ZERO, 5, 300_000);
     (scenario.client.interval, scenario.client.window) = (millis(20), BACKLOG_WINDOW);

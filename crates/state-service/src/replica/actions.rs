@@ -142,7 +142,9 @@ impl Replica {
                 CatchUpAction::Send(peer, message) => outbox.send_message(peer, *message),
             }
         }
-        for action in self.queries.drain_actions() {
+        let has_block =
+            self.disk_meter.has_job() || self.intake.attempts().count_final_attempts() > 0;
+        for action in self.queries.drain_actions(has_block) {
             match action {
                 QueryAction::Run(job) => {
                     run_job(outbox, JobClass::Query, || Event::Answered(job()))
