@@ -20,7 +20,7 @@ use kiroa_types::{
 use crate::{
     RequestTemplate, Shard, ShardCompletion, ShardOptions, UnorderedClasses, UnorderedDeclaration,
     attempt::Environment,
-    early_reads::EarlyReads,
+    early_reads::{EarlyReads, MAX_POINT_COUNT},
     early_records::{EarlyRecords, RecordsCompletion},
     shard::Completion,
     templates::SentTemplate,
@@ -49,6 +49,8 @@ pub(crate) struct PreparedBatch {
     run_bytes: u32,
     /// The seed of the last summary that was started.
     summary_seed: Option<Hash>,
+    /// The committed height when the first summary was due.
+    first_summary_height: Option<u64>,
     /// Those of the last summary that was sent.
     pub(crate) classes: Option<UnorderedClasses>,
 }
@@ -131,6 +133,7 @@ fn prepare_batch(
         is_whole_batch: run.is_whole_batch,
         run_bytes: run.run_bytes,
         summary_seed: None,
+        first_summary_height: None,
         classes: None,
     })
 }
@@ -248,7 +251,8 @@ impl Preparations {
         Vec::from_iter(self.iter_batches().take(MAX_SLICES).map(|it| it.0))
     }
 
-    /// Starts to summarize the batches that have no summary with the forecast's seed.
+    /// Starts to summarize the batches that have no summary with the forecast's seed. One that
+    /// several blocks have omitted may never be ordered, and would delay the next block's summaries.
     pub(crate) fn start_summaries(
         &mut self,
         (build, committed_height): (BuildId, u64),
@@ -264,7 +268,11 @@ impl Preparations {
             let Some(Preparation::Finished(batch)) = self.cache.get_mut(&run_digest) else {
                 continue;
             };
-            if self.job_count >= MAX_JOB_COUNT || batch.summary_seed.replace(seed) == Some(seed) {
+            let first_height = *batch.first_summary_height.get_or_insert(committed_height);
+            if committed_height.saturating_sub(first_height) > MAX_POINT_COUNT as u64
+                || self.job_count >= MAX_JOB_COUNT
+                || batch.summary_seed.replace(seed) == Some(seed)
+            {
                 continue;
             }
             self.job_count += 1;

@@ -102,6 +102,27 @@ fn forecasts_start_a_bounded_number_of_jobs() {
 }
 
 #[test]
+fn batch_that_several_blocks_have_omitted_is_not_summarized_for_another_seed() {
+    for (commit_count, expected_count) in [(3, 2), (4, 0)] {
+        let mut cluster = create_cluster(0, (SEED, 1));
+        preload_block(&mut cluster);
+        cluster.run_until_idle();
+        cluster.live_attempts.committed_height += commit_count;
+        cluster.queue_live_attempts(false);
+        cluster.run_until_idle();
+        queue_forecast(&mut cluster, 2, Hash([1; 32]), 1);
+        let packet = cluster.packets.pop().unwrap();
+        cluster.deliver_packet(packet);
+        while !cluster.jobs.is_empty() {
+            cluster.run_job(0);
+        }
+        let packets = cluster.packets.iter();
+        let summaries = packets.filter(|it| matches!(it.message, Message::BatchSummary(_)));
+        assert_eq!(summaries.count(), expected_count);
+    }
+}
+
+#[test]
 fn templates_are_sent_again_after_another_forecast() {
     for (seed, forecast) in (0..20).zip([(Hash([1; 32]), 1), (SEED, 2)].into_iter().cycle()) {
         let mut cluster = create_cluster(seed, forecast);
