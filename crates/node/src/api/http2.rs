@@ -8,6 +8,7 @@ use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use axum::{
@@ -26,6 +27,7 @@ use http_body_util::BodyExt;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::mpsc,
+    time::timeout,
 };
 use tower::ServiceExt;
 
@@ -82,8 +84,33 @@ fn buffer_request(
     (Body::from_stream(chunks), receive_frames)
 }
 
+/// A response ends when its client has taken no byte for this long, and so does a connection. An
+/// unread response holds memory, and permits that other processes with the same credentials need.
+pub(super) const UNREAD_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The extension of a response that the client's flow control may not pause, unlike a stream.
+#[derive(Clone)]
+pub(super) struct WriteTimeout;
+
+/// Waits until `stream` may send some of `byte_count` bytes, and returns how many.
+async fn wait_for_capacity(
+    stream: &mut SendStream<Bytes>,
+    byte_count: usize,
+) -> Result<usize, BoxError> {
+    stream.reserve_capacity(byte_count);
+    while stream.capacity() == 0 {
+        let capacity = poll_fn(|context| stream.poll_capacity(context)).await;
+        capacity.ok_or("the stream closed before its response was sent")??;
+    }
+    Ok(stream.capacity().min(byte_count))
+}
+
 /// Sends `body` as the client's window permits, until it ends or the client resets `stream`.
-async fn send_body(mut body: Body, mut stream: SendStream<Bytes>) -> Result<(), BoxError> {
+async fn send_body(
+    mut body: Body,
+    mut stream: SendStream<Bytes>,
+    has_timeout: bool,
+) -> Result<(), BoxError> {
     loop {
         let frame = tokio::select! {
             biased;
@@ -93,19 +120,20 @@ async fn send_body(mut body: Body, mut stream: SendStream<Bytes>) -> Result<(), 
         let Some(frame) = frame else {
             return Ok(stream.send_data(Bytes::new(), true)?);
         };
-        let data = match frame.into_trailers() {
+        let mut data = match frame.into_trailers() {
             Ok(trailers) => return Ok(stream.send_trailers(trailers)?),
             Err(frame) => frame.into_data().unwrap_or_default(),
         };
+        while has_timeout && !data.is_empty() {
+            let capacity = wait_for_capacity(&mut stream, data.len());
+            let byte_count = timeout(UNREAD_RESPONSE_TIMEOUT, capacity).await??;
+            stream.send_data(data.split_to(byte_count), false)?;
+        }
         if data.is_empty() {
             continue;
         }
         // A larger or earlier reservation would withhold the connection's window from other streams.
-        stream.reserve_capacity(1);
-        while stream.capacity() == 0 {
-            let capacity = poll_fn(|context| stream.poll_capacity(context)).await;
-            capacity.ok_or("the stream closed before its response was sent")??;
-        }
+        wait_for_capacity(&mut stream, 1).await?;
         stream.send_data(data, false)?;
     }
 }
@@ -121,10 +149,11 @@ async fn send_response(
         reason = poll_fn(|context| sender.poll_reset(context)) => Err(h2::Error::from(reason?))?,
     };
     let (head, body) = response.into_parts();
+    let has_timeout = head.extensions.get::<WriteTimeout>().is_some();
     let stream = sender.send_response(Response::from_parts(head, ()), body.is_end_stream())?;
     match body.is_end_stream() {
         true => Ok(()),
-        false => send_body(body, stream).await,
+        false => send_body(body, stream, has_timeout).await,
     }
 }
 
@@ -197,8 +226,6 @@ pub(super) async fn serve_connection(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use kiroa_api::{HTTP2_REQUEST_WINDOW_BYTES, decode_status};
     use kiroa_protocol::api::ApiError;
 
@@ -328,6 +355,38 @@ mod tests {
             queue_seconds < PING_TIMEOUT_SECONDS,
             "a ping can queue for {queue_seconds} s"
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_with_a_write_timeout_is_dropped_only_if_it_gets_no_credit() {
+        for (pause, is_complete) in [(9, true), (11, false)] {
+            let data = Bytes::from(vec![7; 10 * WINDOW_BYTES]);
+            let response = Arc::new(parking_lot::Mutex::new(Some(data.clone())));
+            let router = Router::new().fallback(async move || {
+                (
+                    axum::Extension(WriteTimeout),
+                    response.lock().take().unwrap(),
+                )
+            });
+            let (client_stream, server_stream) = tokio::io::duplex(1 << 10);
+            tokio::spawn(async move {
+                let (window, pool) = (RequestWindow::new(1 << 16, 1 << 16), BufferPool::new(0));
+                serve_connection(Builder::new(), window, server_stream, router, &pool).await
+            });
+            let (mut client, connection) = h2::client::handshake(client_stream).await.unwrap();
+            tokio::spawn(connection);
+            let request = Request::post("https://node.kiroa/").body(()).unwrap();
+            let (response, _) = client.send_request(request, true).unwrap();
+            let (mut frames, mut byte_count) = (response.await.unwrap().into_body(), 0);
+            tokio::time::sleep(Duration::from_secs(pause)).await;
+            assert_eq!(data.is_unique(), !is_complete);
+            while let Some(Ok(frame)) = frames.data().await {
+                byte_count += frame.len();
+                frames.flow_control().release_capacity(frame.len()).ok();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            assert_eq!(byte_count == data.len(), is_complete);
+        }
     }
 
     #[tokio::test]

@@ -54,9 +54,6 @@ const REVOKED_LIMITS: ConnectionLimits = ConnectionLimits {
     max_cancelled_count: MAX_STREAMS_PER_CONNECTION as usize,
     ..QUERY_LIMITS
 };
-/// A connection ends when its client has taken no byte for this long. Its unread responses hold
-/// memory, and permits that the other processes with the same credentials need.
-const UNREAD_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bound on the connections that stay open only to tell clients that they are revoked.
 const MAX_REVOKED_CONNECTIONS: usize = 64;
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -292,7 +289,7 @@ async fn serve_stream(
     pool: &Arc<BufferPool>,
 ) -> io::Result<()> {
     let router = router.with_state(());
-    let timeout_milliseconds = UNREAD_RESPONSE_TIMEOUT.as_millis() as u32;
+    let timeout_milliseconds = http2::UNREAD_RESPONSE_TIMEOUT.as_millis() as u32;
     set_tcp_user_timeout(stream.get_ref().0.get_ref(), timeout_milliseconds)?;
     if stream.get_ref().1.alpn_protocol() != Some(HTTP2_ALPN) {
         return auto::Builder::new(TokioExecutor::new())

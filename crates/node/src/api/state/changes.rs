@@ -14,7 +14,7 @@ use prost::Message;
 use tonic::{Response, Status};
 
 use super::{Service, convert_refusal, report_mismatch};
-use crate::api::fragment_cache::FragmentCache;
+use crate::api::{fragment_cache::FragmentCache, http2::WriteTimeout};
 
 /// Converts the logged blocks from `start_height` on, up to the first that lacks full changes.
 fn convert_changes(
@@ -101,6 +101,7 @@ impl Service<Replica> {
             committed_height: self.read_committed_height().await?,
             ..GetChangesResponse::default()
         });
+        response.extensions_mut().insert(WriteTimeout);
         // The first fragment always comes from the log, so the replica can refuse the block.
         if request.fragment_offset > 0
             && let Some(block) = self.fragment_cache.find_block(request.start_height)
