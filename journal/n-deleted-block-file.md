@@ -8,3 +8,5 @@
 - **Rejected.** Putting the copy at the old path: another file may be there, and only the operator knows which is right.
 - **Test.** `append_fails_once_a_file_is_deleted_replaced_or_overwritten`.
 - **Cost.** Five `stat` calls for each block.
+- **Later.** A model-run test of the clients emptied the checksum file in place, which kept its path and inode, so its later entries had no header and a rebuild ignored them. Each append now
+  reads the header and the previous entry back. Tests: `append_fails_once_an_earlier_copy_has_overwritten_the_checksums`, `checksums_that_are_emptied_in_use_are_created_again`.

@@ -343,6 +343,7 @@ impl BlockLog {
         if self.blocks.get_length()? != self.end_offset {
             return Err(BlockLogError::Replaced(self.path.clone()));
         }
+        let is_first = self.end_offset == BLOCK_FILE_MAGIC.len() as u64;
         self.blocks.write_at(self.end_offset, block.as_bytes())?;
         self.blocks.sync_data()?;
         self.end_offset += block.as_bytes().len() as u64;
@@ -351,6 +352,16 @@ impl BlockLog {
         let entry = BlockEntry::new(block, self.end_offset);
         self.checksums.write_block(block.context().height, entry)?;
         self.checksums.sync_data()?;
+        // An overwrite in place keeps the path and the inode.
+        let is_parent_lost = !is_first
+            && self
+                .checksums
+                .read_block(block.context().height - 1)?
+                .is_none();
+        if is_parent_lost || !self.checksums.is_header_intact()? {
+            let path = append_extension(&self.path, CHECKSUM_EXTENSION);
+            return Err(BlockLogError::Replaced(path));
+        }
         self.check_paths()
     }
 }

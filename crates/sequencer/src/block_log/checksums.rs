@@ -83,6 +83,12 @@ impl ChecksumFile {
         self.history_id
     }
 
+    /// Returns whether the file still has the header that was last read or written.
+    pub(super) fn is_header_intact(&self) -> io::Result<bool> {
+        let header = self.first_height.zip(self.history_id.map(|it| it.0));
+        Ok(self.read_entry(EntryKind::Header)? == header)
+    }
+
     /// Removes every entry. After [`Self::write_header`], the file covers the heights from
     /// `first_height` on.
     pub(super) fn reset(&mut self, first_height: u64) -> io::Result<()> {

@@ -444,6 +444,7 @@ fn append_fails_once_a_file_is_deleted_replaced_or_overwritten() {
         (BLOCK_NAME, true, true),
         (BLOCK_NAME, false, true),
         (CHECKSUM_NAME, true, false),
+        (CHECKSUM_NAME, false, true),
     ] {
         let directory = TempDir::new().unwrap();
         let mut log = BlockLog::open(&directory.path().join(BLOCK_NAME)).unwrap();
@@ -666,4 +667,18 @@ fn failed_copy_leaves_nothing_and_no_copy_changes_an_earlier_one() {
     let contents = [b"first", b"other"];
     let paths = contents.map(|it| store_copy(&it[..], &path, "removed-8").unwrap());
     assert_eq!(paths.map(|it| fs::read(it).unwrap()), contents);
+}
+
+#[test]
+fn append_fails_once_an_earlier_copy_has_overwritten_the_checksums() {
+    let (blocks, directory) = (create_chain(&[1, 1, 1]), TempDir::new().unwrap());
+    let [path, checksum_path] = [BLOCK_NAME, CHECKSUM_NAME].map(|it| directory.path().join(it));
+    let mut log = BlockLog::open(&path).unwrap();
+    log.recover(&Cluster::new(&[]).get_state()).unwrap();
+    log.append_block(&blocks[0]).unwrap();
+    let copy = fs::read(&checksum_path).unwrap();
+    log.append_block(&blocks[1]).unwrap();
+    fs::write(&checksum_path, copy).unwrap();
+    let result = log.append_block(&blocks[2]);
+    assert!(matches!(result, Err(BlockLogError::Replaced(path)) if path == checksum_path));
 }

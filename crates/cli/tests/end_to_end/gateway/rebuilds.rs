@@ -498,3 +498,17 @@ async fn index_that_the_last_release_continued_after_other_results_is_refused() 
         "differs from the cluster at height 2",
     );
 }
+
+#[tokio::test]
+async fn checksums_that_are_emptied_in_use_are_created_again() {
+    let (mut devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let payments = [0, 1].map(|nonce| wallets.sign_payment(0, 1, nonce, 5));
+    devnet.commit_one(&payments[0]).await;
+    let earlier_blocks = encode_block_file(&devnet.read_blocks());
+    fs::write(devnet.get_path("blocks.bin.checksums"), b"").unwrap();
+    assert_eq!(devnet.commit_one(&payments[1]).await.status, Some(0));
+    devnet.stop();
+    remove_files_except(&devnet, &["blocks.bin.checksums"]);
+    fs::write(devnet.get_path("blocks.bin"), earlier_blocks).unwrap();
+    assert_refused(&mut devnet.create_command(), "use a complete copy");
+}
