@@ -18,6 +18,7 @@ The same scripts now take 8 MiB of memory and 18 MiB of disk, and leave no conne
 
 - One budget for everything would let unread pages stop payments, and a request that holds a part while it waits for more could deadlock. So there are several, taken in one order.
 - A queue in order lets large requests delay small ones. Each connection therefore has 64 KiB and 16 transactions of its own.
+- Reserving a body by its `Content-Length` let a head alone take 2 MiB, and made small chunked requests wait. A body now reserves once 64 KiB have arrived. It is copied into one buffer, because axum keeps a list of its chunks, however small.
 - A timeout for each write, as first suggested, lets a client keep a response by reading a few bytes every 29 s.
 - Keeping only `nonce_used` and `expired` for good would bound nothing: a body with another's address and no valid signature gets both. A cache in memory would lose a rejection at a restart.
 
@@ -26,5 +27,5 @@ The same scripts now take 8 MiB of memory and 18 MiB of disk, and leave no conne
 The gateway has no identity of a client but its address, and behind a proxy not even that. A client can still occupy a budget for 20 to 30 s at a time, and so delay other large requests. It can also fill the
 connections, for which others then wait in order.
 
-- **Tests.** Those of `gateway/bounds.rs` and `server/connections.rs`, and `recent_blocks_are_bounded_by_their_receipts`. The queue of unwritten blocks has only the test of `Budget`.
+- **Tests.** Those of `gateway/bounds.rs`, `server/budgets.rs` and `server/connections.rs`, and `recent_blocks_are_bounded_by_their_receipts`. The queue of unwritten blocks has only the test of `Budget`.
 - **Cost.** A page can be shorter than `limit`. A page of 1 MB needs a link of 280 kbit/s. After 100,000 later rejections, a look-up can give `unknown`; a submission still gives `rejected`.

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use axum::{
+    body::{Body, HttpBody},
     http::{StatusCode, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures::StreamExt;
 use serde::Serialize;
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
-use super::HttpError;
+use super::{HttpError, limits::MAX_BODY_BYTES};
 use crate::budget::Budget;
 
 const SHARED_BYTES: u32 = 256 << 20;
@@ -43,7 +45,7 @@ impl RequestBudget {
 /// A request that holds one budget waits only for later ones, so no wait is circular.
 pub(super) struct Budgets {
     /// The bytes of bodies, until they are parsed and have `submissions`.
-    pub(super) bodies: RequestBudget,
+    bodies: RequestBudget,
     /// The bytes of submissions, until their responses are written.
     pub(super) submissions: RequestBudget,
     /// The transactions in calls to the mempool.
@@ -74,6 +76,38 @@ impl Budgets {
             reads: bound_bytes("large pages and proofs"),
         }
     }
+
+    /// Reads `body` into one buffer, because a list of small chunks would take many times their
+    /// size. Its whole length is reserved once it has filled the connection's own memory.
+    pub(super) async fn read_body(
+        &self,
+        body: Body,
+    ) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>), HttpError> {
+        let declared_length = body.size_hint().upper().unwrap_or(u64::MAX);
+        let max_length = declared_length.min(MAX_BODY_BYTES as u64) as usize;
+        let mut bytes = Vec::with_capacity(max_length.min(CONNECTION_BYTES));
+        let (mut chunks, mut permit) = (body.into_data_stream(), None);
+        while let Some(chunk) = chunks.next().await {
+            let report_cause =
+                |it| HttpError::invalid_request(format!("cannot read the body: {it}"));
+            let chunk = chunk.map_err(report_cause)?;
+            let length = bytes.len() + chunk.len();
+            if length > MAX_BODY_BYTES {
+                let message = format!("the body is above the limit of {MAX_BODY_BYTES} bytes");
+                return Err(HttpError::new(
+                    StatusCode::PAYLOAD_TOO_LARGE,
+                    "request_too_large",
+                    message,
+                ));
+            }
+            if length > CONNECTION_BYTES && permit.is_none() {
+                permit = Some(self.bodies.reserve(max_length).await?);
+                bytes.reserve_exact(max_length - bytes.len());
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((bytes, permit))
+    }
 }
 
 struct ReservedBody {
@@ -96,4 +130,47 @@ pub(super) fn encode_response(value: impl Serialize, mut permit: OwnedSemaphoreP
     };
     let headers = [(CONTENT_TYPE, "application/json")];
     (headers, Bytes::from_owner(body)).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::stream;
+
+    use super::*;
+
+    /// Returns a body of `chunk_count` KiB without a declared length.
+    fn create_chunked_body(chunk_count: usize) -> Body {
+        let chunks = stream::repeat(Ok::<_, Infallible>(Bytes::from(vec![7; 1024])));
+        Body::from_stream(chunks.take(chunk_count))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_large_bodies_wait_for_a_full_budget() {
+        let budgets = Budgets::new();
+        let permit = budgets.bodies.reserve(usize::MAX).await.unwrap();
+        let (bytes, _) = budgets.read_body(create_chunked_body(64)).await.unwrap();
+        assert_eq!(bytes, [7; CONNECTION_BYTES]);
+        let error = budgets
+            .read_body(create_chunked_body(65))
+            .await
+            .unwrap_err();
+        assert_eq!(error.into_response().status(), 503);
+        drop(permit);
+        let (bytes, permit) = budgets.read_body(create_chunked_body(2048)).await.unwrap();
+        assert_eq!(
+            (bytes.len(), bytes.capacity()),
+            (MAX_BODY_BYTES, MAX_BODY_BYTES)
+        );
+        assert_eq!(
+            permit.unwrap().num_permits(),
+            MAX_BODY_BYTES - CONNECTION_BYTES
+        );
+        let error = budgets
+            .read_body(create_chunked_body(2049))
+            .await
+            .unwrap_err();
+        assert_eq!(error.into_response().status(), 413);
+    }
 }

@@ -4,13 +4,12 @@ use std::io;
 
 use axum::{
     Json,
-    extract::rejection::{BytesRejection, PathRejection, QueryRejection},
+    extract::rejection::{PathRejection, QueryRejection},
     http::{HeaderValue, StatusCode, header::RETRY_AFTER},
     response::{IntoResponse, Response},
 };
 use kiroa_sequencer::MempoolError;
 
-use super::limits::MAX_BODY_BYTES;
 use crate::{ErrorDetail, index::IndexError, messages::ErrorBody};
 
 #[derive(Debug)]
@@ -82,17 +81,5 @@ impl From<PathRejection> for HttpError {
 impl From<QueryRejection> for HttpError {
     fn from(cause: QueryRejection) -> Self {
         Self::invalid_request(cause.body_text())
-    }
-}
-
-impl From<BytesRejection> for HttpError {
-    fn from(cause: BytesRejection) -> Self {
-        match cause.status() {
-            status @ StatusCode::PAYLOAD_TOO_LARGE => {
-                let message = format!("the body is above the limit of {MAX_BODY_BYTES} bytes");
-                Self::new(status, "request_too_large", message)
-            }
-            _ => Self::invalid_request(cause.body_text()),
-        }
     }
 }

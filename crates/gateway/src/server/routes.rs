@@ -4,9 +4,9 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    body::HttpBody,
+    body::Body,
     extract::{
-        ConnectInfo, DefaultBodyLimit, FromRequest, Path, Query, RawQuery, Request, State,
+        ConnectInfo, Path, Query, RawQuery, State,
         rejection::{PathRejection, QueryRejection},
     },
     http::{Method, StatusCode, Uri},
@@ -14,7 +14,6 @@ use axum::{
     response::Response,
     routing::get,
 };
-use bytes::Bytes;
 use kiroa_ledger::{AssetRecord, ChainConfig, RecordId, resolve_authority};
 use kiroa_types::{Hash, Runtime};
 use percent_encoding::percent_decode_str;
@@ -25,7 +24,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     Gateway, HttpError,
     budgets::encode_response,
-    limits::{MAX_BODY_BYTES, MAX_WAIT, limit_request},
+    limits::{MAX_WAIT, limit_request},
     pages::read_page,
     proofs,
 };
@@ -145,14 +144,12 @@ async fn submit_transactions(
     State(gateway): State<Arc<Gateway>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     query: Result<Query<WaitQuery>, QueryRejection>,
-    request: Request,
+    body: Body,
 ) -> Result<Response, HttpError> {
     let (wait, budgets) = (query?.parse_duration()?, &gateway.budgets);
-    let declared_length = request.body().size_hint().upper().unwrap_or(u64::MAX);
-    let body_length = declared_length.min(MAX_BODY_BYTES as u64) as usize;
-    let body_permit = budgets.bodies.reserve(body_length).await?;
-    let transactions = parse_submission(&Bytes::from_request(request, &()).await?);
-    let transactions = transactions.map_err(HttpError::invalid_request)?;
+    let (bytes, body_permit) = budgets.read_body(body).await?;
+    let transactions = parse_submission(&bytes).map_err(HttpError::invalid_request)?;
+    drop(bytes);
     let limiter = &gateway.limiter;
     limiter.admit_transactions(peer.ip(), transactions.len())?;
     let byte_counts = transactions.iter().map(|it| REPORT_BYTES + 2 * it.len());
@@ -317,7 +314,6 @@ pub(super) fn create_router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/openapi.json", get(Json(describe_api())))
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn_with_state(
             gateway.clone(),
             limit_request,
