@@ -133,6 +133,10 @@ class Cluster:
         """Starts every node and waits until all take part."""
         for node in self.nodes:
             self.start_node(node)
+        self.wait_until_healthy()
+
+    def wait_until_healthy(self) -> None:
+        """Waits until every replica votes, every shard is usable and every node listens."""
         client = self.open_client()
         shard_count = sum(node.startswith("shard") for node in self.nodes)
 

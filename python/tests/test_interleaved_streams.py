@@ -16,6 +16,11 @@ NICENESS_FLAGS = " ".join(f"--set threads.{it}_nice=0" for it in ("critical", "b
 def test_waiting_streams_do_not_hold_back_their_predecessor(start_cluster):
     # No waiting stream times out and frees its window, so block 1 would be held back for ever.
     cluster = start_cluster(f"{NICENESS_FLAGS} --set coordinator.request_timeout=10m")
+    run_interleaved_streams(cluster)
+
+
+def run_interleaved_streams(cluster):
+    """Sends block 1 after the other streams have filled their windows. Every block must commit."""
     batches = [kiroa.encode_batch([b"\xff" * (64 << 10)] * 32)]
     requests, lineage = {}, cluster.open_client().get_status().committed.lineage
     for height in range(1, BLOCK_COUNT + 1):

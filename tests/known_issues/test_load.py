@@ -39,6 +39,7 @@ def test_overload_ends_without_an_election_or_a_retry(transaction_count, block_c
 
 
 # Its load is derived from a measurement, so how it ends depends on the machine's other work.
+# test_peak_load.py checks roots and progress under the same faults, without a limit on latency.
 @pytest.mark.benchmark
 @expect_known_issue(is_deterministic=False)
 def test_fault_near_peak_throughput_delays_no_block_beyond_its_slot(capfd):
