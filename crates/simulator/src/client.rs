@@ -160,6 +160,12 @@ impl<'a> Client<'a> {
         self.chain[self.chain.len() - 1]
     }
 
+    /// Returns whether the status reports a stall at a height whose block this client has dropped.
+    pub(crate) fn is_stalled_above_tip(&self) -> bool {
+        let problem = self.status.as_ref().and_then(|it| it.problem.as_ref());
+        matches!(problem, Some(&ApiError::Stalled { height, .. }) if height > self.get_tip().height)
+    }
+
     fn allocate_request_id(&mut self) -> RequestId {
         self.last_request_id += 1;
         self.last_request_id

@@ -101,7 +101,9 @@ impl Recovery {
     pub(super) fn reset_backoffs(&mut self, attempt: &mut Attempt) {
         self.monitor.reset_backoff();
         // A new watch postpones the polls that a retry needs, so each attempt gets only one.
-        if attempt.admit_watch_restart() {
+        let is_admitted = attempt.admit_watch_restart();
+        tracing::debug!(is_admitted, "a resubmission restarts a watch");
+        if is_admitted {
             (self.watches).retain(|_, (awaited, _)| *awaited != attempt.live().attempt);
         }
     }

@@ -168,6 +168,8 @@ impl Repair<'_, '_> {
                     && !(self.context.outbox.backlogs())
                         .is_clear_up_to(NodeId::Shard(host.shard), session.id().height);
                 if !is_in_transit && attempt.admit_resupply((slice, host.shard)) {
+                    let has_backup = host.shard != evidence.newest.shard;
+                    tracing::debug!(has_backup, slice, host.shard, "supplying a missing run");
                     self.placer.supply_run(
                         session.block(),
                         attempt,

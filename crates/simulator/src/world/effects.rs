@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::{Frame, Hop, JobClass, Machine, Message, RequestId, Stage, are_peers};
+use kiroa_protocol::{
+    Frame, Hop, JobClass, Machine, Message, RequestId, Stage, api::Response, are_peers,
+};
 use kiroa_state_service::{Replica, ReplicaResponse};
 use kiroa_types::NodeId;
 
@@ -421,6 +423,9 @@ impl World<'_> {
             node.id
         );
         let result: ApiResult = unwrap_payload(response);
+        if matches!(result, Ok(Response::Status(_))) && elapsed + RESPONSE_SLACK >= limit {
+            (self.checker.coverage).count_event("check.status_deferred_until_timeout");
+        }
         self.trace_response(index, id, &result);
         if self.has_latest_history(index) {
             self.checker.check_response(&received, &result)?;

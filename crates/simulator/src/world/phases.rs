@@ -337,6 +337,9 @@ impl World<'_> {
             );
             if self.now > start + Duration::from_secs(1) {
                 self.client.max_height = self.client.submitted_height;
+                if self.client.is_stalled_above_tip() {
+                    (self.checker.coverage).count_event("client.stall_above_tip_without_load");
+                }
             }
             self.client.request_status();
             self.send_client_outputs()?;

@@ -231,6 +231,14 @@ fn lowest_block_commits_while_resubmitted_runs_saturate_the_links_of_the_shards(
     scenario.client.preload_probability = 0.5;
     let coverage = measure_runs(&scenario, 40, 12).coverage;
     assert!(coverage.get_count("node.link_duplicate_messages") > 0);
+
+    // About one seed in 24 has 15 s without a commit, because its chain plans the lowest block last.
+    scenario.progress_timeout = millis(15_000);
+    let slow_seeds = Vec::from_iter((0..12).filter(|&seed| {
+        scenario.seed = seed;
+        run_scenario(&scenario).violation.is_some()
+    }));
+    assert!(slow_seeds.len() <= 2, "{slow_seeds:?}");
 }
 
 /// The keys of replaced blocks keep arriving, and alone exceed the links' rate.

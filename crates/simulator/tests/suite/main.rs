@@ -17,6 +17,7 @@ mod partial_failures;
 mod preloading;
 mod production_cases;
 mod quorums;
+mod rare_cases;
 mod recoveries;
 mod regressions;
 mod replica_changes;

@@ -238,6 +238,30 @@ fn overload_causes_no_election_and_little_repeated_work() {
     assert!(verified * 9 <= ordered * 10, "{coverage:#?}");
 }
 
+/// The client keeps 128 whole blocks of sweeps pending, and all nodes share four saturated cores.
+#[test]
+fn unpaced_whole_blocks_cause_no_election() {
+    let mut scenario = Scenario::new(0, build_topology(2, 6, 2, 3));
+    scenario.workload = Workload::Generated(TrafficProfile {
+        account_count: 200,
+        idle_account_count: 50,
+        max_transactions: 8,
+        min_fee: 0,
+        chain_probability: 0.3,
+        sweep_probability: 1.0,
+    });
+    scenario.hardware.is_host_shared = true;
+    scenario.hardware.core_count = 4;
+    scenario.hardware.verification_time *= 500;
+    scenario.hardware.execution_time *= 400;
+    (scenario.client.interval, scenario.client.window) = (millis(3), 128);
+    scenario.client.timeout = millis(60_000);
+    scenario.client.query_probability = 0.0;
+    scenario.phases[0].duration = millis(1500);
+    let coverage = assert_scenario_passes(scenario, &["node.committed_transactions"]);
+    assert_eq!(coverage.get_count("node.elections"), SEED_COUNT);
+}
+
 /// P5: evidence from the other coordinator's epoch must not hide that from the current one.
 #[test]
 fn reelected_coordinator_handles_shards_that_cannot_reach_each_other() {

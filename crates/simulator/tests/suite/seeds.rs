@@ -107,36 +107,3 @@ fn seed_replays_exactly_with_and_without_a_trace() {
         assert!(digests.insert(report.digest));
     }
 }
-
-/// The load stops while a final block above the client's tip lacks a preloaded batch.
-#[test]
-fn client_resubmits_a_replaced_block_that_lacks_a_batch_after_the_load_stops() {
-    let seeds = [
-        1050653, 1641047, 1971760, 2040527, 2242376, 2386046, 2570599,
-    ];
-    let failures: Vec<_> = (seeds.into_iter())
-        .filter_map(|seed| Some((seed, run_scenario(&draw_base_scenario(seed)).violation?)))
-        .collect();
-    assert!(failures.is_empty(), "{failures:#?}");
-}
-
-/// The backup's host completes other jobs while this slice's hang, so it seems to advance.
-#[test]
-fn first_host_gets_its_missing_run_if_the_backup_hangs() {
-    let violation = run_scenario(&draw_base_scenario(6070827)).violation;
-    assert!(violation.is_none(), "{violation:?}");
-}
-
-/// A stale partition defers each request while a replica is slow or silent.
-#[test]
-fn deferred_requests_are_answered_within_the_request_timeout() {
-    for seed in [71004197, 71008790] {
-        assert_run_passes(&Scenario::draw_resident(seed));
-    }
-}
-
-/// A restarted client resubmits a block with other runs more often than its attempt is polled.
-#[test]
-fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
-    assert_run_passes(&Scenario::draw_resident(71026615));
-}

@@ -1,0 +1,119 @@
+//! Cases that about one random seed in 10,000 reached. Any new message changes what a seed does, so
+//! each test scripts its case, and runs seeds until enough of them have reached it.
+
+use kiroa_protocol::{JobClass, Stage};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Scenario, Trigger, Workload,
+    trace_scenario,
+};
+use kiroa_types::NodeId::Shard;
+
+use crate::support::{
+    assert_run_passes, build_scenario, build_topology, create_fault, millis, name_replica,
+};
+
+const MAX_SEED_COUNT: u64 = 1000;
+
+/// Runs seeds of `scenario` until `check_run` has returned true for `required_count` of them.
+fn assert_case_is_reached(
+    mut scenario: Scenario,
+    required_count: usize,
+    check_run: impl Fn(&Scenario) -> bool,
+) {
+    let seeds = (0..MAX_SEED_COUNT).filter(|&seed| {
+        scenario.seed = seed;
+        check_run(&scenario)
+    });
+    let count = seeds.take(required_count).count();
+    assert_eq!(count, required_count, "too few seeds reach the case");
+}
+
+/// Runs `scenario`, which may break no promise. Returns whether a node has logged `text`.
+fn is_text_logged(scenario: &Scenario, text: &str) -> bool {
+    let mut trace = Vec::new();
+    let report = trace_scenario(scenario, &mut trace);
+    assert_eq!(report.violation, None, "seed {}", scenario.seed);
+    String::from_utf8_lossy(&trace).contains(text)
+}
+
+/// The load stops while a final block above the client's tip lacks a preloaded batch. The crash of
+/// both shards loses the batches of a burst, and makes the client replace its blocks. Earlier
+/// crashes keep one shard suspected, so that the recovery outlasts the load.
+#[test]
+fn client_resubmits_a_replaced_block_that_lacks_a_batch_after_the_load_stops() {
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let starts = (0..8).map(|index| index * (200 + 60 * index));
+    let mut faults =
+        Vec::from_iter(starts.map(|it| create_fault(it..it + 100, Shard(1), crash.clone())));
+    let last_crash = Fault::new(millis(5000), Fault::WHOLE_PHASE, NodeSet::Shards, crash);
+    faults.push(last_crash.with_trigger(Trigger::Stage(Stage::Dispatched)));
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(7000), faults);
+    scenario.phases.remove(0);
+    if let Workload::Generated(traffic) = &mut scenario.workload {
+        traffic.max_transactions = 2;
+    }
+    scenario.options.coordinator.request_timeout = millis(500);
+    let client = &mut scenario.client;
+    (client.interval, client.timeout) = (millis(3000), millis(60_000));
+    (client.window, client.burst_length) = (8, 8);
+    (client.preload_probability, client.replacement_probability) = (1.0, 1.0);
+    client.query_probability = 0.0;
+    assert_case_is_reached(scenario, 3, |scenario| {
+        assert_run_passes(scenario).get_count("client.stall_above_tip_without_load") > 0
+    });
+}
+
+/// The upload to the first host is lost. The backup's host completes other jobs while its slices hang.
+#[test]
+fn first_host_gets_its_missing_run_if_the_backup_hangs() {
+    let stall = FaultKind::StallJobs(Some(JobClass::Critical));
+    let faults = vec![
+        create_fault(0..100, Shard(0), FaultKind::CutClient),
+        Fault::new(millis(0), Fault::WHOLE_PHASE, Shard(1), stall),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(100), faults);
+    scenario.phases[1].required_block_count = 6;
+    (scenario.client.upload_probability, scenario.client.timeout) = (1.0, millis(60_000));
+    assert_case_is_reached(scenario, 8, |scenario| {
+        is_text_logged(scenario, "supplying a missing run has_backup=true")
+    });
+}
+
+/// A stale partition defers each request while a replica answers after twice the request timeout.
+#[test]
+fn deferred_requests_are_answered_within_the_request_timeout() {
+    let action = FrameAction::Delay(millis(300));
+    let delay = FaultKind::affect_links(NodeSet::All, FrameFilter::Heartbeats, action);
+    let crash = FaultKind::Crash(DiskOutcome::Old);
+    let faults = vec![
+        create_fault(100..100, NodeSet::Replicas, FaultKind::CopyDisk),
+        create_fault(500..550, name_replica(1, 0), crash),
+        create_fault(1000..3000, name_replica(0, 0), delay),
+    ];
+    let mut scenario = build_scenario(build_topology(1, 2, 2, 1), millis(3000), faults);
+    scenario.may_exceed_tolerance = true;
+    scenario.options.coordinator.request_timeout = millis(300);
+    scenario.client.leader_poll_interval = Some(millis(50));
+    assert_case_is_reached(scenario, 8, |scenario| {
+        assert_run_passes(scenario).get_count("check.status_deferred_until_timeout") > 0
+    });
+}
+
+/// A restarted client resubmits a block with other runs more often than its attempt is polled.
+#[test]
+fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
+    let crash = create_fault(100..600, NodeSet::All, FaultKind::CrashClient);
+    let mut scenario = build_scenario(build_topology(1, 6, 1, 1), millis(700), vec![crash]);
+    scenario.phases.remove(0);
+    scenario.phases[0].required_block_count = 3;
+    scenario.progress_timeout = millis(2000);
+    let client = &mut scenario.client;
+    (client.interval, client.timeout) = (millis(3), millis(3));
+    (client.window, client.upload_probability) = (2, 1.0);
+    assert_case_is_reached(scenario, 20, |scenario| {
+        is_text_logged(
+            scenario,
+            "a resubmission restarts a watch is_admitted=false",
+        )
+    });
+}
