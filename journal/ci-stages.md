@@ -46,4 +46,4 @@ At `a8bf2e1b`, on 22 cores, the Rust tests took 514 s, the Python tests 158 s an
 `test_fault_near_peak_throughput_delays_no_block_beyond_its_slot` runs `kiroa chaos` at 80% of a throughput that it has just measured. We
 extended its list of expected endings three times, and a review found two more: the blocks can run out after the last fault, and a drained
 backlog can trip the memory check. Its expected failure is not strict, so in CI it could only fail by chance. It now runs with `-m benchmark`.
-CI thereby loses its only check of roots under faults near peak load; the chaos tests check them at lower loads.
+[Another test](strict-tests.md) now checks roots and progress under its faults in CI.

@@ -10,7 +10,7 @@
 A coordinator steps down for a higher epoch, or for its own if it cannot have announced it, and the next election is
 above it.
 
-**Test.** `running_shard_follows_a_cluster_that_was_restored_from_old_copies`.
+**Test.** `running_shard_follows_a_cluster_that_was_restored_from_old_copies`, which now needs a recovery, and `running_shard_follows_a_restored_cluster_that_lost_only_epochs`.
 
 **Later.** [A shard that answers late](n-late-shard-ignores-restored-cluster.md) is recognized too.
 

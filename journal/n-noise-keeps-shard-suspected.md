@@ -6,5 +6,5 @@
 - **Cause.** Repeated disconnections raise a shard's return delay to 8 s, or 80 probes, and any late probe restarted it.
   On such a host the working shard's probes are late as often.
 - **Fix.** A late probe restarts the delay only if it is also clearly slower than the trusted shards' slowest recent probe.
-- **Test.** `late_probes_prevent_a_return_only_if_the_control_has_none`. About 400 further changes took at most 12 s.
+- **Test.** `late_probes_prevent_a_return_only_if_the_control_has_none`. The [failure detector](strict-tests.md#the-failure-detector) has since replaced that rule and its test. About 400 further changes took at most 12 s.
 - **Cost.** A flapping shard can return if a working one has paused for as long within 8 s.

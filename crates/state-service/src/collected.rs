@@ -196,6 +196,21 @@ mod tests {
     }
 
     #[test]
+    fn output_above_the_capacity_of_the_pool_stays_beside_a_later_one() {
+        for (kept_height, committed_height) in [(0, 0), (1, 1)] {
+            let mut collected = CollectedOutputs::new(MemoryPool::new(50 * MEMORY_PER_OUTPUT_BYTE));
+            for (height, byte_count) in [(1, 100), (2, 1)] {
+                collected.insert_output(CompleteOutput {
+                    byte_count,
+                    ..create_complete_output(height)
+                });
+                collected.evict_outputs(kept_height, committed_height);
+            }
+            assert_eq!(collected.output_count, 2);
+        }
+    }
+
+    #[test]
     fn job_that_outlives_its_entry_does_not_remove_a_later_one() {
         let (mut collected, version) = (CollectedOutputs::new(create_pool()), create_version(1));
         collected.insert_output(create_complete_output(1));

@@ -86,7 +86,13 @@ mod tests {
 
     #[test]
     fn records_stay_consecutive_and_their_bytes_are_counted() {
-        let mut fetched = FetchedRecords::new(&MemoryPool::new(4 << 20));
+        check_records(&MemoryPool::new(4 << 20), 1 << 20);
+        check_records(&MemoryPool::new(1 << 30), MAX_QUEUED_BYTES as usize);
+    }
+
+    /// Queues consecutive records, and then one of `max_bytes` after a gap.
+    fn check_records(pool: &MemoryPool, max_bytes: usize) {
+        let mut fetched = FetchedRecords::new(pool);
         fetched.push_records(vec![create_record(1), create_record(2)]);
         fetched.push_records(vec![create_record(3)]);
         fetched.remove_through(1);
@@ -94,7 +100,7 @@ mod tests {
             [1, 2, 3].map(|height| fetched.contains_version(create_version(height))),
             [false, true, true]
         );
-        let write_set = vec![0; 1 << 20].into();
+        let write_set = vec![0; max_bytes].into();
         fetched.push_records(vec![BlockRecord {
             write_set,
             ..create_record(5)

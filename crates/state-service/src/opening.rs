@@ -241,8 +241,14 @@ mod tests {
 
     #[test]
     fn only_the_jobs_of_uncommitted_heights_delay_staging_and_their_keys_are_bounded() {
-        let (mut opening, chain) = (Opening::new(&MemoryPool::new(8 << 20)), create_chain());
-        let key_count = (1 << 20) / 32 / 4;
+        check_pending_jobs(&MemoryPool::new(8 << 20), 1 << 20);
+        check_pending_jobs(&MemoryPool::new(1 << 30), MAX_PENDING_BYTES);
+    }
+
+    /// Starts four jobs whose keys fill `max_bytes`, and finishes them.
+    fn check_pending_jobs(pool: &MemoryPool, max_bytes: usize) {
+        let (mut opening, chain) = (Opening::new(pool), create_chain());
+        let key_count = max_bytes / 32 / 4;
         let create_input =
             |byte| OpenInput::from_keys(KeyList::from_keys(&vec![Hash([byte; 32]); key_count]));
         let jobs = [(3, 0), (5, 0), (5, 1), (7, 0)]

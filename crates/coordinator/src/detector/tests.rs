@@ -189,6 +189,24 @@ fn occasional_late_probe_does_not_prevent_a_return() {
     assert_eq!(fixture.list_slow_shards(), [0; 0]);
 }
 
+/// Shard 1 has the longest backoff, and every `period`th of its probes takes 40 ms.
+#[test]
+fn late_probes_prevent_a_return_unless_three_in_a_row_are_prompt() {
+    let has_returned = [1, 2, 3, 4, 20].map(|period| {
+        let mut fixture = Fixture::new(2);
+        let backoff = &mut fixture.detector.peers.get_mut(&1).unwrap().backoff;
+        (0..10).for_each(|_| backoff.advance());
+        fixture.detector.record_failure(fixture.now, 1, "test");
+        (0..260).any(|_| {
+            // Each round of probes has one for the control.
+            let is_late = (fixture.probe_count / 2).is_multiple_of(period);
+            fixture.run_rounds(1, |id| if id == 1 && is_late { 40 } else { 3 });
+            fixture.list_slow_shards().is_empty()
+        })
+    });
+    assert_eq!(has_returned, [false, false, false, true, true]);
+}
+
 #[test]
 fn work_returns_to_a_slow_shard_that_is_faster_than_the_control() {
     let mut fixture = Fixture::new(2);

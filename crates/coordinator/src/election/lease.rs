@@ -256,6 +256,7 @@ mod tests {
     use kiroa_protocol::compute_next_epoch;
 
     use super::*;
+    use crate::detector::{FailureDetector, Load};
 
     const NO_MARGIN: Duration = Duration::ZERO;
     const OWN_LATENCY: Duration = Duration::from_millis(4);
@@ -315,6 +316,51 @@ mod tests {
         let delays = [100, 400]
             .map(|it| measure_takeover(&mut Lease::default(), margin, |_| describe_leader(it)));
         assert_eq!(delays, [None, Some(228)]);
+    }
+
+    /// Returns the load of a standby after rounds whose timers are late by `lags` milliseconds.
+    fn measure_load(lags: impl IntoIterator<Item = u64>) -> Load {
+        let (mut detector, mut now) = (FailureDetector::new(1), Timestamp::ZERO);
+        for lag in lags {
+            let deadline = now + TIMING.heartbeat_interval;
+            now = deadline + Duration::from_millis(lag);
+            let estimator = detector.load_estimator();
+            estimator.record_wakeup(now, deadline);
+            estimator.record_round(now, OWN_LATENCY, 0, 0);
+        }
+        detector.get_load(now)
+    }
+
+    #[test]
+    fn standby_on_a_busy_host_replaces_a_very_slow_leader_only_if_it_is_prompt_itself() {
+        let verdicts = [[100, 4], [400, 40], [400, 4]].map(|[leader_ms, own_ms]| {
+            let busy_lags = (1..=100).map(|round| 30 * u64::from(round % 20 == 0));
+            let load = measure_load(busy_lags.chain([own_ms - 4; 10]));
+            assert_eq!(load.round_latency, Duration::from_millis(own_ms));
+            let (mut lease, leader) = (Lease::default(), describe_leader(leader_ms));
+            let margin = load.compute_takeover_margin();
+            [Duration::ZERO, TIMING.response_timeout]
+                .map(|now| lease.find_takeover_cause(now, margin, load.round_latency, &leader))[1]
+                .is_some()
+        });
+        assert_eq!(verdicts, [false, false, true]);
+    }
+
+    /// A known issue; see docs/known-issues.md. The wait begins when the lease has expired.
+    #[test]
+    #[should_panic(expected = "within the known bound")]
+    fn margin_after_sustained_lag_permits_a_takeover_within_600_ms() {
+        let margin = measure_load([500; 5].into_iter().chain([0; 40])).compute_takeover_margin();
+        let get_leader = |_| LeaderView {
+            silences: vec![true; 2],
+            ..describe_leader(0)
+        };
+        let wait_ms = measure_takeover(&mut Lease::default(), margin, get_leader).unwrap();
+        assert!(wait_ms <= 750, "the standby waits {wait_ms} ms");
+        assert!(
+            wait_ms < 600,
+            "within the known bound: it waits {wait_ms} ms after 2 s without lag"
+        );
     }
 
     #[test]

@@ -13,12 +13,20 @@ use crate::{
 
 /// Sends `query` to replica 0 and returns the answer, unless its job is deferred.
 fn send_query(cluster: &mut Cluster, query: Query) -> Option<Result<QueryAnswer, ReadRefusal>> {
+    send_query_ignoring(cluster, query, |_| false)
+}
+
+/// As [`send_query`], but drops the replica's messages for which `is_ignored` is true.
+fn send_query_ignoring(
+    cluster: &mut Cluster,
+    query: Query,
+    is_ignored: fn(&Message) -> bool,
+) -> Option<Result<QueryAnswer, ReadRefusal>> {
     let id = cluster.leader.issue_id();
     cluster.nodes[0].sent_messages.clear();
     cluster.send_message(cluster.leader.get_node(), 0, Message::Query { id, query });
-    // A lookup that finds damage also causes a status.
     let messages = &mut cluster.nodes[0].sent_messages;
-    messages.retain(|(_, it)| !matches!(it, Message::ReplicaStatus(_)));
+    messages.retain(|(_, it)| !is_ignored(it));
     match messages.pop()? {
         (_, Message::QueryReply { id: echoed, answer }) if echoed == id => Some(answer),
         other => panic!("expected the reply to {id:?}, found {other:?}"),
@@ -194,7 +202,9 @@ fn unreadable_receipts_fail_no_lookup_of_their_header() {
     }
     let header = cluster.leader.headers[2];
     let StateVersion { height, .. } = header.version;
-    let answer = send_query(&mut cluster, Query::Result { height });
+    // A lookup that finds damage also causes a status.
+    let is_status = |message: &Message| matches!(message, Message::ReplicaStatus(_));
+    let answer = send_query_ignoring(&mut cluster, Query::Result { height }, is_status);
     assert_eq!(answer, Some(Err(ReadRefusal::NotCaughtUp)));
     let answer = send_query(&mut cluster, Query::Header { height });
     let receipts = None;

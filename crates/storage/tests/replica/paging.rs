@@ -328,6 +328,15 @@ fn start_that_hashes_an_uncommitted_block_tells_damage_from_a_read_error() {
 
 #[test]
 fn repair_advances_a_peers_copy_that_is_older_than_the_repair() {
+    check_repair_from_older_copy(true);
+}
+
+#[test]
+fn repair_of_one_segment_advances_a_peers_copy_that_is_older_than_the_log() {
+    check_repair_from_older_copy(false);
+}
+
+fn check_repair_from_older_copy(is_identity_lost: bool) {
     let ((disk, replica), (_, peer)) = (create_paged_replica(20), create_replica(20));
     let Recovered { storage, store, .. } = &replica.0;
     let version = CHAIN.blocks[20].version;
@@ -337,8 +346,10 @@ fn repair_advances_a_peers_copy_that_is_older_than_the_repair() {
         storage.append(&entries, true).unwrap();
     }
     let range = corrupt_record(&disk);
-    // This makes the repair replace the whole log.
-    disk.remove_file("identity").unwrap();
+    if is_identity_lost {
+        // This makes the repair replace the whole log.
+        disk.remove_file("identity").unwrap();
+    }
     run_scrub_pass(&replica).unwrap();
     let progress = run_checkpoint_steps(&replica).unwrap();
     assert_eq!(progress, CheckpointProgress::AwaitingSegment);
@@ -352,8 +363,9 @@ fn repair_advances_a_peers_copy_that_is_older_than_the_repair() {
     assert_eq!(progress, CheckpointProgress::Completed);
     for name in list_segment_files(&disk) {
         let (header, _) = decode_segment(&disk.export_files()[&name]).unwrap();
-        assert_eq!(header.height(), 23, "{name}");
+        assert!(header.height() == 23 || !is_identity_lost, "{name}");
     }
+    assert_eq!(storage.list_damage(), [""; 0]);
     assert_eq!(open_paged(&disk).unwrap().get_height(), 23);
 }
 

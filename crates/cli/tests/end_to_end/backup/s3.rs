@@ -161,7 +161,9 @@ fn backup_in_an_s3_server_outlasts_its_pause_expires_and_is_restored_and_joined(
         "join --backup {LOCATION} --trusted-header-hash {}",
         header_hash.as_str().unwrap()
     );
-    let command = server.configure_command(create_command(&join));
+    let mut command = server.configure_command(create_command(&join));
+    // This client loads the system's certificates.
+    command.env_remove("SSL_CERT_FILE");
     let joined =
         Fixture::create_with_command(Vector::load("dense"), command, "--shards 1 --partitions 1");
     assert_cluster_continues(joined, 8);

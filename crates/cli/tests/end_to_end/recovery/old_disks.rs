@@ -353,6 +353,30 @@ fn running_shard_follows_a_cluster_that_was_restored_from_old_copies() {
     }
 }
 
+/// The copy has every block, so no recovery restarts the shard, which has followed later epochs.
+#[test]
+fn running_shard_follows_a_restored_cluster_that_lost_only_epochs() {
+    for election_count in [1, 3] {
+        let mut fixture = Fixture::start(
+            "dense",
+            "--shards 1 --partitions 1 --replicas 1 --coordinators 1",
+        );
+        let nodes = [COORDINATORS[0], RESTORED];
+        fixture.submit_prefix(3);
+        let copy = fixture.stop_and_read_files(RESTORED);
+        for _ in 0..election_count {
+            fixture.supervisor.kill_nodes(nodes).unwrap();
+            fixture.supervisor.start_nodes(nodes).unwrap();
+            fixture.wait_until_healthy();
+        }
+        fixture.supervisor.kill_nodes(nodes).unwrap();
+        fixture.stop_and_replace_files(RESTORED, &copy);
+        fixture.supervisor.start_nodes(nodes).unwrap();
+        fixture.submit_prefix(10);
+        fixture.supervisor.check_running().unwrap();
+    }
+}
+
 #[test]
 fn running_shard_follows_two_replicas_that_were_both_restored() {
     let mut fixture = Fixture::start(
