@@ -1,7 +1,25 @@
-# Retained blocks take a replica above its memory limit
+# Retained blocks took a replica above its memory limit
 
-- **Open.** Found by a model-run test of the core, on the release program of `71430b70`. No fix has been tried.
-- **Symptom.** With `storage.retained_duration=7days` and a limit of 224 MiB, each empty block adds about 200 bytes, without a plateau. The replica had 230 MiB at height 836,244, which is three days of blocks at 300 ms.
-- **Cause,** from reading. `LogIndex::blocks` (`crates/storage/src/log/index.rs`) has a `BlockLocation` for each retained block. `MemoryBudget::new` reserves nothing for it, and only the 6 GiB of log bound it.
-- **Suggested fix,** untested. Charge the index to the budget, or keep only every n-th location of old log files in memory.
-- **Test.** `tests/known_issues/scripts/history/retained_blocks_exceed_replica_memory_limit.py`, about 10 minutes: 1 of 1 runs. The verdicts of another run and of the control were lost; `ps` showed 223 MiB at height 801,458 for that run, and 116 MiB at 812,777 for the control. Repeat the control before relying on it.
+**Found by** a model-run test of the core, on the release program of `71430b70`.
+
+**How it showed.** With `storage.retained_duration=7days` and a limit of 224 MiB, each empty block added about 200 bytes. The replica had 230 MiB at height 836,244, which is three days of blocks at 300 ms.
+
+**Cause.** `LogIndex` had a `BlockLocation` for each retained block, and only the 6 GiB of log bounded their number.
+
+**Fix.** Below the checkpoint, the index keeps at most two blocks for each 512 KiB of log, which is about 5 MB for 6 GiB. A read finds the others by decoding the log between two kept ones (`log/gap.rs`).
+It also keeps the first and last block of a segment, blocks with a later `Build` entry, and the neighbours of truncated records. A gap thus has no rival record, even if damage hides the right one.
+A repair lists a hidden block with the version from its header, and a peer supplies it. No stored format changes.
+
+| rejected | why |
+|---|---|
+| charging the index to the budget | it would end the retention early, or refuse settings that are valid today |
+| smaller entries | their number stays unbounded |
+| a file of locations | a further file to check, repair and write on a full disk |
+
+**Wrong guess.** Gaps first began and ended with whole frames. A transfer writes thousands of small blocks in one frame, which would all have stayed.
+
+**Tests.** `retained_blocks_take_less_than_10_bytes_each`, `old_blocks_have_their_later_builds_and_no_rival_replaces_a_damaged_one`, and the existing tests of repairs, whose small blocks are now in gaps.
+
+**Cost.** A read of a small block below the checkpoint reads up to 512 KiB. Damage in a gap hides the later blocks of its frame too, up to the next indexed one. Blocks of over 512 KiB are indexed as before.
+
+**Remains.** The blocks above the checkpoint, and those that a repair has salvaged, keep their 200 bytes until they pass the checkpoint or expire.

@@ -5,6 +5,7 @@
 mod entry;
 mod extent;
 mod frame;
+mod gap;
 mod index;
 mod salvage;
 mod scan;

@@ -1,8 +1,9 @@
-//! The memory that merges allocate if all keys share a prefix. The allocator counts the whole process,
-//! so this test has its own binary.
+//! The memory of merges and of retained blocks. The allocator counts the whole process, so these tests
+//! have their own binary, and run one at a time.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -13,6 +14,7 @@ use kiroa_storage::*;
 use kiroa_types::{BuildId, Hash, Header, UpdateListBuilder, Value};
 
 static ALLOCATED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static TEST_LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 struct CountingAllocator;
@@ -43,6 +45,7 @@ fn open_replica(disk: Arc<dyn Disk>, identity: Identity) -> Recovered {
     let options = Options {
         max_segment_bytes: 128 << 10,
         step_bytes: 32 << 10,
+        retained_block_count: u64::MAX,
         ..Options::default()
     };
     let config = ReplicaConfig::new(identity, 3, Default::default());
@@ -50,6 +53,20 @@ fn open_replica(disk: Arc<dyn Disk>, identity: Identity) -> Recovered {
         Opened::Recovered(recovered) => *recovered,
         Opened::Empty(_) => panic!("expected a state"),
     }
+}
+
+fn create_disk(path: &Path) -> (Arc<FileDisk>, Identity) {
+    let disk = Arc::new(FileDisk::open(path).unwrap());
+    let identity = Identity {
+        cluster_id: Hash::ZERO,
+        partition: 0,
+        replica: 0,
+        partition_count: 1,
+        base: Header::from_genesis_root(Hash::ZERO),
+    };
+    write_base_snapshot(disk.clone(), identity.base, &[]).unwrap();
+    write_bootstrap_marker(disk.clone(), &identity).unwrap();
+    (disk, identity)
 }
 
 /// Commits one block whose keys share 16 bits.
@@ -103,19 +120,11 @@ fn serve_piece(Recovered { storage, store, .. }: &Recovered) {
 
 #[test]
 fn merges_of_keys_with_a_common_prefix_hold_one_segment_at_a_time() {
+    let _guard = TEST_LOCK.lock();
     let operations: [fn(&Recovered); 3] = [page_out, run_checkpoint, serve_piece];
     let peaks = operations.map(|operation| {
         let directory = tempfile::tempdir().unwrap();
-        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
-        let identity = Identity {
-            cluster_id: Hash::ZERO,
-            partition: 0,
-            replica: 0,
-            partition_count: 1,
-            base: Header::from_genesis_root(Hash::ZERO),
-        };
-        write_base_snapshot(disk.clone(), identity.base, &[]).unwrap();
-        write_bootstrap_marker(disk.clone(), &identity).unwrap();
+        let (disk, identity) = create_disk(directory.path());
         let replica = open_replica(disk.clone(), identity);
         commit_keys(&replica);
         let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
@@ -129,4 +138,58 @@ fn merges_of_keys_with_a_common_prefix_hold_one_segment_at_a_time() {
         peak_bytes
     });
     assert!(peaks.iter().all(|&it| it < RECORD_BYTES / 2), "{peaks:?}");
+}
+
+/// Commits `block_count` empty blocks in one frame.
+fn commit_empty_blocks(Recovered { storage, store, .. }: &Recovered, block_count: usize) {
+    let (mut committed, mut entries) = (storage.get_committed(), Vec::new());
+    for _ in 0..block_count {
+        let base_version = committed.header.version;
+        let version = base_version.derive_child(&committed.header.block_hash);
+        let write_set = store.resolve(base_version, &[]).unwrap();
+        entries.push(LogEntry::Block(BlockRecord {
+            builds: vec![BuildId(1)],
+            version,
+            base_version,
+            block_hash: committed.header.block_hash,
+            epoch: 1,
+            write_set: write_set.encode(),
+            write_set_digest: write_set.digest(),
+            receipts: Default::default(),
+        }));
+        store.stage(base_version, version, write_set).unwrap();
+        store.prune(version).unwrap();
+        committed.header.version = version;
+        entries.push(LogEntry::Commit(committed));
+    }
+    storage.append(&entries, false).unwrap();
+}
+
+#[test]
+fn retained_blocks_take_less_than_10_bytes_each() {
+    const BLOCK_COUNT: usize = 10_000;
+    let _guard = TEST_LOCK.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let (disk, identity) = create_disk(directory.path());
+    // Returns the allocated bytes while the replica runs, and after a restart.
+    let add_blocks = |block_count: usize| {
+        let replica = open_replica(disk.clone(), identity);
+        for _ in 0..block_count / 1000 {
+            // A leader's frames have few blocks, and those of a transfer many.
+            (0..100).for_each(|_| commit_empty_blocks(&replica, 1));
+            commit_empty_blocks(&replica, 900);
+            run_checkpoint(&replica);
+        }
+        let running_bytes = ALLOCATED_BYTES.load(Relaxed);
+        drop(replica);
+        let replica = open_replica(disk.clone(), identity);
+        let end = replica.storage.get_block_heights().end;
+        let records = replica.storage.read_blocks(1..end, usize::MAX).unwrap();
+        assert!(records.into_iter().map(|it| it.version.height).eq(1..end));
+        [running_bytes, ALLOCATED_BYTES.load(Relaxed)]
+    };
+    let (before, after) = (add_blocks(2000), add_blocks(BLOCK_COUNT));
+    for (before, after) in before.into_iter().zip(after) {
+        assert!(after < before + 10 * BLOCK_COUNT, "{before}, {after}");
+    }
 }

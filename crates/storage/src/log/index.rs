@@ -1,11 +1,15 @@
 //! The in-memory summary of the retained log.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use kiroa_types::{BuildId, HistoryId, MembershipRecord, StateVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommittedHeader, LogEntry, Options};
+use super::gap::{Gap, is_within_gap_limit};
+use crate::{CommittedHeader, LogEntry, Options, directory::Directory, error, headers::HeaderFile};
 
 /// The position of a block record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +32,10 @@ impl BlockLocation {
     /// Returns the position of the block's frame.
     pub(crate) fn get_position(&self) -> u64 {
         self.frame
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.range.len()
     }
 }
 
@@ -80,9 +88,16 @@ impl IndexEntry {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct LogIndex {
-    /// A chain of consecutive blocks.
+    /// A chain of blocks. Below `dense_height` it has [gaps](Gap), but the first and the last block of
+    /// each segment.
     blocks: VecDeque<BlockLocation>,
+    dense_height: u64,
+    /// The heights from `dense_height` on whose block is next to records that a truncation has removed.
+    truncation_bounds: BTreeSet<u64>,
+    /// The highest height whose commit has been applied. No later entry removes a block up to it.
+    final_height: u64,
     /// The last header in the header file, then those that are only in the log.
     headers: VecDeque<CommittedHeader>,
     pub(crate) promised_epoch: u64,
@@ -97,6 +112,9 @@ impl LogIndex {
     pub(crate) fn new(last_filed_header: CommittedHeader) -> Self {
         Self {
             blocks: VecDeque::new(),
+            dense_height: 0,
+            truncation_bounds: BTreeSet::new(),
+            final_height: 0,
             headers: [last_filed_header].into(),
             promised_epoch: 0,
             record: None,
@@ -117,17 +135,75 @@ impl LogIndex {
     /// Returns the heights of the retained blocks, the uncommitted ones included.
     pub(crate) fn get_block_heights(&self) -> Range<u64> {
         let next_height = self.get_committed().get_height().saturating_add(1);
-        let first_block = self.blocks.front();
-        let start = first_block.map_or(next_height, |block| block.version.height);
-        start..start.saturating_add(self.blocks.len() as u64)
+        (self.blocks.front().zip(self.blocks.back()))
+            .map_or(next_height..next_height, |(first, last)| {
+                first.version.height..last.version.height.saturating_add(1)
+            })
+    }
+
+    fn count_blocks_below(&self, height: u64) -> usize {
+        (self.blocks).partition_point(|block| block.version.height < height)
     }
 
     fn find_block(&self, height: u64) -> Option<&BlockLocation> {
-        let index = height.checked_sub(self.get_block_heights().start)?;
-        self.blocks.get(index as usize)
+        let block = self.blocks.get(self.count_blocks_below(height));
+        block.filter(|block| block.version.height == height)
     }
 
-    /// Lists the retained blocks from `heights.start` on, up to the one that reaches `max_bytes`.
+    /// Returns the gap that has the block at `height`.
+    pub(crate) fn find_gap(&self, height: u64) -> Option<Gap> {
+        let index = self.count_blocks_below(height);
+        let next = (self.blocks.get(index)).filter(|block| block.version.height > height)?;
+        Some(Gap {
+            previous: self.blocks[index.checked_sub(1)?].clone(),
+            next: next.clone(),
+        })
+    }
+
+    /// Drops the locations below `checkpoint_height` that a [`Gap`] can supply. No replay needs them.
+    pub(crate) fn create_gaps(&mut self, checkpoint_height: u64) {
+        let end_height = checkpoint_height.min(self.final_height);
+        if end_height <= self.dense_height {
+            return;
+        }
+        let [start, end] = [self.dense_height, end_height].map(|it| self.count_blocks_below(it));
+        let (blocks, mut kept_count) = (&mut self.blocks, start);
+        for index in start..end {
+            let previous = kept_count.checked_sub(1).map(|it| &blocks[it]);
+            let is_dropped = blocks[index].added_builds.is_empty()
+                && !(self.truncation_bounds).contains(&blocks[index].version.height)
+                && (previous.zip(blocks.get(index + 1)))
+                    .is_some_and(|(previous, next)| is_within_gap_limit(previous, next));
+            if !is_dropped {
+                blocks.swap(kept_count, index);
+                kept_count += 1;
+            }
+        }
+        blocks.drain(kept_count..end);
+        blocks.shrink_to(2 * blocks.len());
+        self.dense_height = end_height;
+        self.truncation_bounds = self.truncation_bounds.split_off(&end_height);
+    }
+
+    /// Lists the blocks in the segments before position `end`. It reads the log of every gap.
+    pub(crate) fn list_blocks_before(
+        &self,
+        end: u64,
+        directory: &Directory,
+        header_file: &HeaderFile,
+    ) -> error::Result<Vec<BlockLocation>> {
+        let mut blocks = Vec::new();
+        for block in self.blocks.iter().take_while(|block| block.segment < end) {
+            blocks.push(block.clone());
+            if let Some(gap) = self.find_gap(block.version.height + 1) {
+                blocks.extend(gap.list_blocks(directory, header_file)?);
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Lists the retained blocks from `heights.start` on, up to the one that reaches `max_bytes`. They
+    /// end at a gap, so only the heights from the checkpoint's on are complete.
     pub(crate) fn select_blocks(
         &self,
         heights: Range<u64>,
@@ -196,6 +272,9 @@ impl LogIndex {
     /// Applies the next entry. The retained log may begin at any frame, so this accepts a first
     /// block of any height and ignores headers that are already filed.
     pub(crate) fn apply_entry(&mut self, entry: IndexEntry) -> Result<(), String> {
+        if let IndexEntry::Other(LogEntry::Commit(header)) = &entry {
+            self.final_height = self.final_height.max(header.get_height());
+        }
         match entry {
             IndexEntry::Block(block) => {
                 let last = self.blocks.back().map(|last| last.version);
@@ -222,8 +301,12 @@ impl LogIndex {
                 (self.history_id, self.record) = (Some(history_id), None);
             }
             IndexEntry::Other(LogEntry::TruncateAbove(height)) => {
-                let blocks = &mut self.blocks;
-                blocks.truncate(blocks.partition_point(|block| block.version.height <= height));
+                let next_height = height.saturating_add(1);
+                let block_count = self.count_blocks_below(next_height);
+                if block_count < self.blocks.len() {
+                    self.truncation_bounds.extend([height, next_height]);
+                    self.blocks.truncate(block_count);
+                }
             }
             IndexEntry::Other(LogEntry::Build(version, build)) => {
                 let mut blocks = self.blocks.iter_mut();
@@ -293,10 +376,11 @@ impl LogIndex {
         (height <= self.get_committed().get_height()).then_some((block.segment, height))
     }
 
-    /// Returns the lowest height from which on the log has at most `max_bytes`.
+    /// Returns the lowest indexed height from which on the log has at most `max_bytes`.
     pub(crate) fn find_first_height_within(&self, max_bytes: u64) -> u64 {
         let is_beyond = |block: &BlockLocation| self.end - block.frame > max_bytes;
-        self.get_block_heights().start + self.blocks.partition_point(is_beyond) as u64
+        (self.blocks.get(self.blocks.partition_point(is_beyond)))
+            .map_or(self.get_block_heights().end, |block| block.version.height)
     }
 
     /// Forgets the blocks before position `log_start` and the headers below `filed_height`.

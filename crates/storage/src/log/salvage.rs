@@ -18,6 +18,7 @@ use crate::{
     Options,
     directory::Directory,
     error::Result,
+    headers::HeaderFile,
     sealed::{SealedFile, seal_value, unseal_value},
 };
 
@@ -136,14 +137,22 @@ impl Salvage {
 
     /// Returns the list with the blocks of `index` before position `log_start`. They replace any
     /// listed ones of the same heights, which an interrupted repair leaves.
-    pub(crate) fn add_blocks(&self, index: &LogIndex, log_start: u64) -> Self {
-        let heights = index.get_block_heights();
-        let is_older = |block: &&BlockLocation| block.version.height < heights.start;
+    pub(crate) fn add_blocks(
+        &self,
+        index: &LogIndex,
+        log_start: u64,
+        directory: &Directory,
+        header_file: &HeaderFile,
+    ) -> Result<Self> {
+        let salvaged = index.list_blocks_before(log_start, directory, header_file)?;
+        Ok(self.append_blocks(index.get_block_heights().start, salvaged))
+    }
+
+    fn append_blocks(&self, first_height: u64, salvaged: Vec<BlockLocation>) -> Self {
+        let is_older = |block: &&BlockLocation| block.version.height < first_height;
         let mut blocks: Vec<_> = self.blocks.iter().take_while(is_older).cloned().collect();
-        let logged = index.select_blocks(heights, usize::MAX).into_iter();
         // The scrubber compares the file with this list, so it has only what the file stores.
-        let salvaged = logged.take_while(|block| block.segment < log_start);
-        blocks.extend(salvaged.map(|block| BlockLocation {
+        blocks.extend(salvaged.into_iter().map(|block| BlockLocation {
             bucket_hashes: None,
             ..block
         }));
@@ -276,7 +285,7 @@ mod tests {
         ] {
             index.apply_entry(entry).unwrap();
         }
-        let salvage = Salvage::default().add_blocks(&index, 4096);
+        let salvage = Salvage::default().append_blocks(1, index.select_blocks(1..2, usize::MAX));
         let stored: Salvage =
             postcard::from_bytes(&postcard::to_stdvec(&salvage).unwrap()).unwrap();
         assert!(salvage.blocks.len() == 1 && stored == salvage);

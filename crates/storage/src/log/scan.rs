@@ -55,7 +55,7 @@ pub(crate) fn scan_log(
     index.record = manifest.record.clone();
     index.history_id = manifest.history_id;
     index.end = manifest.log_start;
-    let mut synced_end = 0;
+    let (mut synced_end, (checkpoint_height, _)) = (0, manifest.checkpoint.get_height_bounds());
     let max_count = options.memory_bytes / 2 / options.log_segment_bytes.max(1);
     for chunk in segments.chunks(max_count.clamp(1, PARALLEL_SEGMENT_COUNT) as usize) {
         let scan = |&segment: &u64| scan_segment(directory, segment);
@@ -70,6 +70,7 @@ pub(crate) fn scan_log(
                 result.map_err(|reason| directory.report_damage(reason))?;
             }
             (index.end, synced_end) = (scanned.end, scanned.synced_end);
+            index.create_gaps(checkpoint_height);
         }
     }
     let segment = segments

@@ -430,9 +430,10 @@ impl Storage {
         required_headers.extend(&headers[headers.len().saturating_sub(max_count)..]);
         required_headers.drain(..required_headers.len().saturating_sub(max_count));
         let filed_height = self.context.get_base_height() + manifest.header_count - 1;
-        self.index
-            .write()
-            .remove_prefix(manifest.log_start, filed_height);
+        let mut index = self.index.write();
+        index.remove_prefix(manifest.log_start, filed_height);
+        index.create_gaps(manifest.checkpoint.get_height_bounds().0);
+        drop(index);
         self.completed_checkpoint_count
             .store(manifest.completed_count, SeqCst);
         checkpoints.manifest = manifest;

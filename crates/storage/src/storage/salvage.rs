@@ -41,8 +41,10 @@ impl Storage {
             directory, options, ..
         } = &self.context;
         let previous = self.get_salvage();
-        let extended =
-            is_repair.then(|| previous.add_blocks(&self.index.read(), manifest.log_start));
+        // The copy lets appends continue while the gaps are read.
+        let extended = (is_repair.then(|| self.index.read().clone()))
+            .map(|it| previous.add_blocks(&it, manifest.log_start, directory, &self.header_file))
+            .transpose()?;
         let (height, log_end) = (self.get_committed().get_height(), manifest.log_synced_end);
         let salvage = (extended.as_ref().unwrap_or(&previous))
             .remove_expired(directory, options, height, log_end)?;

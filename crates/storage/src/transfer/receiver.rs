@@ -466,7 +466,7 @@ impl TransferReceiver {
 
 /// Moves the start of the log to its end, and lists the blocks before it as a repair does.
 fn salvage_log(
-    Context {
+    context @ Context {
         directory, options, ..
     }: &Context,
     manifest: &mut Manifest,
@@ -477,7 +477,9 @@ fn salvage_log(
         return Ok(());
     }
     let (index, _) = scan_log(directory, options, manifest, last_header)?;
-    let salvage = Salvage::load_from(directory)?.add_blocks(&index, u64::MAX);
+    let header_file = HeaderFile::new(directory, context.get_base_height());
+    let salvage =
+        Salvage::load_from(directory)?.add_blocks(&index, u64::MAX, directory, &header_file)?;
     salvage.write_to(directory)?;
     // A crash may have followed the rotation of an earlier call.
     if writer.get_current_segment() < writer.get_end() {

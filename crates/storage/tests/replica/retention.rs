@@ -167,3 +167,37 @@ fn retention_by_time_relies_only_on_synced_write_times() {
     replica.commit_through(20).unwrap();
     assert_eq!(get_first_height(&replica), 1);
 }
+
+#[test]
+fn old_blocks_have_their_later_builds_and_no_rival_replaces_a_damaged_one() {
+    let disk = create_marked_disk();
+    let options = Options {
+        log_segment_bytes: 1 << 20,
+        ..create_options(100, Duration::ZERO)
+    };
+    let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+    let (storage, mut expected) = (&replica.0.storage, CHAIN.blocks[1..=40].to_vec());
+    replica.commit_through(9).unwrap();
+    (storage.append(&[LogEntry::Block(CHAIN.rivals[10].clone())], true)).unwrap();
+    replica.commit_through(19).unwrap();
+    let build = kiroa_types::BuildId(8);
+    expected[19].builds.push(build);
+    let build_entry = LogEntry::Build(expected[19].version, build);
+    let entries = [create_block_entry(20), build_entry, create_commit_entry(20)];
+    storage.append(&entries, true).unwrap();
+    replica.advance_store(20);
+    replica.commit_through(40).unwrap();
+    replica.complete_checkpoint();
+    let restarted = Replica::open_with(share_disk(&disk.copy_contents()), &options).unwrap();
+    for storage in [storage, &restarted.0.storage] {
+        assert!(storage.read_blocks(1..41, usize::MAX).unwrap() == expected);
+        assert!(storage.read_blocks(5..41, 0).unwrap() == expected[4..5]);
+        assert!(storage.read_blocks(5..7, usize::MAX).unwrap() == expected[4..6]);
+    }
+
+    for height in [10, 30] {
+        crate::salvage::corrupt_block(&disk, height);
+    }
+    let is_lost = |&height: &u64| storage.read_receipts(height).is_err();
+    assert_eq!(Vec::from_iter((1..=40).filter(is_lost)), [10, 30]);
+}

@@ -1,4 +1,4 @@
-"""Each block in the log costs a replica about 200 bytes outside its budget. With `storage.retained_duration`, empty blocks alone take it above
+"""The empty blocks that `storage.retained_duration` keeps must not take a replica above
 `storage.memory_bytes`. The control has the default retention. Each takes about 10 minutes and up to 1.5 GB of disk."""
 
 import struct
