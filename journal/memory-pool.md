@@ -12,6 +12,7 @@ staged versions and each client's responses had 1 GiB each, fetched records 64 M
 | collected outputs | committed ones are dropped, and fetched from a peer. They yield to all others | the next one, and those in the leader's window |
 | staged versions | staging waits for a commit | one child of the watermark, and an epoch's `start` |
 | keys to open ahead | dropped; staging reads their buckets | a quarter of the pool |
+| the fence's early messages, which first had 256 MiB at any setting | above a quarter of the pool, those of the highest blocks are dropped | those of the lowest block |
 | fetched records | no further request | a quarter of the pool, and one replay of half of that |
 | the store above its limit | staging waits for merges | one block's changes and pinned buckets |
 | feed responses and fragments | `busy` | one block |
@@ -28,4 +29,4 @@ Each exception is what the next commit needs, so no consumer waits for memory th
 
 **Cost.** The leader's window is at most twice the pool. That lowers it only above 13 GiB, to 256 MiB of blocks for each partition.
 
-**Not in the pool.** The queues of links and of reads, the fence's early messages, snapshot pieces, and the log's index of retained blocks keep their own bounds.
+**Not in the pool.** The queues of links and of reads, snapshot pieces, and [the log's index](n-retained-blocks-exceed-memory-limit.md) keep their own bounds.

@@ -11,4 +11,5 @@
 The common mistake: "wait for room" is safe only if something that does not depend on the waiter frees it.
 
 **Cost.** A node can exceed its limit by one answer for each feed client, and by proposals whose keys all fall into its partition, because the window assumes an even spread.
+Ending the exemption of proposals at a bound would only bring back the third row. The replica would have to report its excess, so that the leader answers `busy`.
 The better fix for the first, ending a response that stays unread, needs a timeout in the HTTP/2 server and was not tried.

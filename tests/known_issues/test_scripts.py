@@ -26,12 +26,16 @@ DETERMINISTIC_SCRIPTS = [
 ]
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
-    "history/retained_blocks_exceed_replica_memory_limit",
     "preloading/backlog_on_slow_zone_links_stalls_commits",
     "storage/restarted_paged_replica_never_catches_up",
 ]
 # As those, but their issues are fixed, so they must pass.
-FIXED_SLOW_SCRIPTS = ["gateway/concurrent_batches_never_commit"]
+FIXED_SLOW_SCRIPTS = [
+    "gateway/concurrent_batches_never_commit",
+    "history/retained_blocks_exceed_replica_memory_limit",
+]
+# They check the bound that the manual states for an issue, so they must pass.
+BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
 OTHER_SCRIPTS = [
     "history/split_drops_retained_versions",
     "membership/recover_hangs_while_peers_refuse",
@@ -39,7 +43,6 @@ OTHER_SCRIPTS = [
     "membership/split_drops_proofs_of_retained_heights",
     "membership/split_with_lagging_children_never_ends",
     "membership/up_never_restarts_emptied_parent",
-    "storage/large_block_exceeds_memory_limit",
     "storage/transfer_on_slow_link_repeats_its_pieces",
 ]
 
@@ -52,7 +55,7 @@ def list_cases() -> list:
     names = sorted(DETERMINISTIC_SCRIPTS + OTHER_SCRIPTS)
     slow_cases = [create_case(name, pytest.mark.benchmark) for name in SLOW_SCRIPTS]
     slow_cases += [pytest.param(name, marks=pytest.mark.benchmark) for name in FIXED_SLOW_SCRIPTS]
-    return [*map(create_case, names), *slow_cases]
+    return [*map(create_case, names), *BOUND_SCRIPTS, *slow_cases]
 
 
 @pytest.mark.parametrize("name", list_cases())

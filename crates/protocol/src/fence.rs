@@ -273,11 +273,24 @@ impl<S> Fence<S> {
             .partition_point(|(_, other)| other.tag.session.height <= envelope.tag.session.height);
         self.early.insert(index, (from, envelope));
         while self.early_bytes > MAX_EARLY_BYTES || self.early.len() > MAX_EARLY_MESSAGES {
-            self.early_bytes -= self
-                .early
-                .pop()
-                .map_or(0, |(_, evicted)| evicted.estimate_bytes());
+            self.evict_message();
         }
+    }
+
+    fn evict_message(&mut self) {
+        self.early_bytes -= (self.early.pop()).map_or(0, |(_, evicted)| evicted.estimate_bytes());
+    }
+
+    /// Evicts the early messages above the lowest buffered height that exceed `max_bytes`, and returns
+    /// the bytes of the others.
+    pub fn limit_early_bytes(&mut self, max_bytes: usize) -> usize {
+        let get_height = |(_, envelope): &(NodeId, Envelope)| envelope.tag.session.height;
+        while self.early_bytes > max_bytes
+            && self.early.last().map(get_height) > self.early.first().map(get_height)
+        {
+            self.evict_message();
+        }
+        self.early_bytes
     }
 
     /// Returns the state for a job's `tag`, or `None` if the job outlived its attempt.

@@ -82,6 +82,11 @@ impl Attempts {
         Some((*admitted.live, admitted.body))
     }
 
+    /// See [`Fence::limit_early_bytes`].
+    pub(crate) fn limit_early_bytes(&mut self, max_bytes: usize) -> usize {
+        self.fence.limit_early_bytes(max_bytes)
+    }
+
     /// Installs newer and valid `live_attempts`, and returns the messages that are no longer early.
     /// An attempt at or below their watermark stays as a late one if `is_awaited` accepts it.
     pub(crate) fn install_live_attempts(

@@ -49,6 +49,9 @@ pub(crate) struct Intake {
     /// The keys of preloaded batches, until an attempt takes them. They are a function of no state.
     stored_keys: DigestCache<KeyList>,
     key_reservation: Reservation,
+    /// For the messages that the fence buffers until their attempt is announced.
+    early_reservation: Reservation,
+    max_early_bytes: usize,
     reads: Reads,
     early_reads: EarlyReads,
     subscriptions: Subscriptions,
@@ -63,6 +66,8 @@ impl Intake {
             contributions: Contributions::new(partitioning, partition, pool),
             stored_keys: DigestCache::new(max_key_bytes),
             key_reservation: pool.reserve_bytes(Consumer::Contributions, 0),
+            early_reservation: pool.reserve_bytes(Consumer::Contributions, 0),
+            max_early_bytes: pool.capacity_bytes() as usize / 4,
             reads: Reads::default(),
             early_reads: EarlyReads::default(),
             subscriptions: Subscriptions::default(),
@@ -192,9 +197,14 @@ impl Intake {
                 self.handle_contribution(now, &live, &contribution, slot.get_loaded_mut())?
             }
             Some(_) => self.actions.push(IntakeAction::CountIgnoredMessage),
-            None => {}
+            None => self.reserve_early_bytes(),
         }
         Ok(())
+    }
+
+    fn reserve_early_bytes(&mut self) {
+        let byte_count = self.attempts.limit_early_bytes(self.max_early_bytes);
+        self.early_reservation.set_bytes(byte_count as u64);
     }
 
     fn handle_read(
@@ -322,6 +332,7 @@ impl Intake {
         let Some(released) = released else {
             return Ok(());
         };
+        self.reserve_early_bytes();
         (self.contributions).retain_attempts(|tag| self.attempts.is_live(tag));
         (self.contributions).set_proposals(&self.attempts.get_live_attempts().attempts);
         self.reads.retain_attempts(|tag| self.attempts.is_live(tag));

@@ -1,6 +1,7 @@
 //! The memory of a replica that lags or catches up.
 
-use kiroa_protocol::JobClass;
+use kiroa_protocol::{Body, Envelope, JobClass, ReadId, Tag};
+use kiroa_types::{AttemptId, Hash, KeyList, NodeId, SessionId};
 
 use crate::cluster::Cluster;
 
@@ -73,4 +74,37 @@ fn chain_of_proposals_is_staged_without_room_in_the_pool() {
         tip = cluster.execute_block(tip, 0, false).version;
     }
     assert_eq!(cluster.probe_versions(0).last(), Some(&(tip, false)));
+}
+
+#[test]
+fn messages_of_unannounced_attempts_take_a_quarter_of_the_pool() {
+    const POOL_BYTES: u64 = 80_000;
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.pool_bytes = POOL_BYTES;
+    cluster.start_nodes();
+    let version = cluster.leader.get_committed();
+    for height in 1..100 {
+        let session = SessionId {
+            height,
+            base_version: version,
+            block_hash: Hash::ZERO,
+        };
+        let attempt = AttemptId {
+            epoch: 1 << 32,
+            sequence: height,
+            plan_hash: Hash::ZERO,
+        };
+        let request = Body::ReadRequest {
+            id: ReadId { slice: 0, retry: 0 },
+            version,
+            keys: KeyList::from_keys(&[Hash::ZERO; 100]),
+        };
+        let envelope = Envelope::new(Tag { session, attempt }, request);
+        cluster.send_message(NodeId::Shard(0), 0, envelope.into());
+    }
+    let byte_count = cluster.get_metric(0, "pool_bytes");
+    assert!(
+        (POOL_BYTES / 8..=POOL_BYTES / 4).contains(&byte_count),
+        "{byte_count} bytes"
+    );
 }
