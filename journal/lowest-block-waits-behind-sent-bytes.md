@@ -49,7 +49,9 @@ The test with resubmitted runs first allowed 15 s between commits. That was wron
 exceeded it, though none 22 s. It now has the 30 s of every seed, which 2 of its 12 seeds exceed without the fixes.
 
 **Not fixed.** With 200 kbit/s for all connections of each replica, commits still stop. The leader's pending messages reach 430 kB, and the reads are lost in full queues.
-`blocks_commit_if_each_replica_has_200_kilobits_a_second` is expected to fail.
+`blocks_commit_if_each_replica_has_200_kilobits_a_second` is expected to fail. Its traces show that heartbeats are the load. One with a single attempt takes about 450 bytes, and with polls and
+updates a replica got 34 a second, which is 60% of that link. With a backlog, heartbeats alone exceed it. Dropping superseded ones would bound the queue but leave no rate for blocks, and sending fewer
+would let the lease expire. They would have to list only changes, which was not built.
 
 **Rejected.** Exempting the lowest height from the window: its retries and copies then overflowed the link, and could not be dropped. Deferring the comparison of routes on a
 slow link: the channel would stay on it although a relay is fast.
@@ -60,4 +62,4 @@ again. The gaps that losses leave between deliveries also passed for base delay.
 **Tests.** `lowest_block_commits_while_resubmitted_runs_saturate_the_links_of_the_shards`, `lowest_block_commits_while_preloaded_keys_saturate_the_links_of_the_replicas`, and those of
 `tests/link/congestion.rs`, `link/congestion.rs` and `bottlenecks.rs`.
 
-**Limits.** The first burst on a link that has just become slow still has up to 4 MiB. A large message that has begun is not interrupted. Queries keep their order of arrival.
+**Limits.** The first burst on a link that has just become slow still has up to 4 MiB. A large message that has begun is not interrupted.

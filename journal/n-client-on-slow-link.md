@@ -16,6 +16,8 @@
 - **Cost.** If a shard fails during an upload that has advanced for over 200 ms, the client waits for that upload's age, and at least 1 s.
 - **Remains.** The first slow blocks are partly sent twice, 1.4 times the bytes over 10 blocks. The coordinator requests those runs for other shards; by reading, it suspects the shard whose run arrives last, and a retry moves that shard's runs. The blame also handles a shard that the sender cannot reach, so an attempt kept it, and only left a manifest's runs on a shard that was suspected for nothing but a missing run. On a busy host, two runs then sent 47 and 53 MiB of 33, against 44 before, with as many requested runs, so it was undone. The client's progress would have to reach the coordinator; that was not tried.
 
+With [few blocks sent ahead](n-backlog-on-slow-zone-links.md), two runs of 20 blocks on a busy host sent 1.11 and 1.36 times their bytes.
+
 ## One slow shard was taken for a slow client
 
 - **Found by** a model-run test of the previous fix.

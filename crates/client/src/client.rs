@@ -297,6 +297,11 @@ impl Client {
             .then(|| self.sender.get_or_init(start).sender())
     }
 
+    /// See [`Sender::get_queue_delay`].
+    pub(crate) fn get_queue_delay(&self) -> Duration {
+        (self.sender.get()).map_or(Duration::ZERO, |it| it.sender().get_queue_delay())
+    }
+
     /// Returns the authenticated channel to `node`, for the generated clients of `kiroa_api`. Without
     /// a [`HistoryInterceptor`], a node of any history answers their calls.
     pub fn get_channel(&self, node: NodeId) -> Result<Channel, ClientError> {

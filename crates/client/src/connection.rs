@@ -31,7 +31,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection attempt that failed longer ago is repeated.
 const MAX_ERROR_AGE: Duration = Duration::from_millis(50);
 /// A bulk connection ends when TCP's data or keepalives are unacknowledged for this long.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Ciphertext that rustls accumulates for one `writev`: a whole HTTP/2 frame.
 const WRITE_BUFFER_BYTES: usize = 2 * HTTP2_FRAME_BYTES as usize;

@@ -21,6 +21,7 @@ use tonic::{Response, Status};
 use crate::{
     Client, ClientError,
     client::{Connection, HistoryChannel},
+    connection::ACKNOWLEDGEMENT_TIMEOUT,
     error::parse_response,
     nodes::call_node,
     preload::needs_whole_block,
@@ -32,7 +33,7 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Bound on the time between retries of a request that the coordinator refuses as `Busy`.
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 /// A coordinator is lost when a poll has no answer for this much time in which the client's own
-/// timers were punctual.
+/// timers were punctual. The delay that its own uploads cause on a slow link is added.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A standby that answers more slowly shows that the client's own link or machine is slow.
 const MAX_STANDBY_LATENCY: Duration = Duration::from_millis(100);
@@ -117,6 +118,7 @@ impl Client {
         let (node, start) = (NodeId::Coordinator(index), Instant::now());
         let detect_silence = async {
             sleep_punctually(SILENCE_TIMEOUT).await;
+            sleep(self.get_queue_delay().min(ACKNOWLEDGEMENT_TIMEOUT)).await;
             lost.lock().insert(node);
             pending().await
         };

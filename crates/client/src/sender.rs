@@ -1,6 +1,7 @@
 //! The fast path: runs go straight to the shards, and the coordinator gets a manifest
 //! (journal/run-uploads.md).
 
+mod congestion;
 mod placement;
 mod requests;
 mod tracker;
@@ -175,9 +176,23 @@ impl Sender {
         }
     }
 
-    /// Waits until few enough bytes are unacknowledged that another block would not only queue.
-    pub(crate) async fn wait_for_capacity(&self) {
-        self.wait_until(|state| state.tracker.has_capacity()).await
+    /// Waits until another block would neither only queue, nor delay the lowest pending block, above
+    /// which `lookahead_bytes` are pending.
+    pub(crate) async fn wait_for_capacity(&self, lookahead_bytes: usize) {
+        let has_capacity = |State { tracker, .. }: &State| {
+            tracker.has_capacity() && tracker.congestion.has_capacity(lookahead_bytes)
+        };
+        self.wait_until(has_capacity).await
+    }
+
+    /// Records that a block of `byte_count` bytes committed `latency` after a submitter accepted it.
+    pub(crate) fn record_commit(&self, byte_count: usize, latency: Duration) {
+        (self.state.lock().tracker.congestion).record_commit(byte_count, latency);
+    }
+
+    /// See [`congestion::Congestion::get_queue_delay`].
+    pub(crate) fn get_queue_delay(&self) -> Duration {
+        self.state.lock().tracker.congestion.get_queue_delay()
     }
 
     /// Returns whether a run of `height` or below is on its way to a shard.

@@ -345,9 +345,11 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
                 successor.get_or_insert_with(start_polls).await
             };
             let is_accepting = self.is_accepting();
+            let lookahead_bytes = (self.pending.front())
+                .map(|lowest| self.pending_bytes - lowest.submission.block.as_bytes().len());
             let receive_block = async {
-                if let Some(sender) = client.start_sender().filter(|_| pending_count > 0) {
-                    sender.wait_for_capacity().await;
+                if let Some((sender, byte_count)) = client.start_sender().zip(lookahead_bytes) {
+                    sender.wait_for_capacity(byte_count).await;
                 }
                 self.input.recv().await
             };
@@ -387,7 +389,11 @@ impl<T: Into<ChainSubmission>> Submitter<T> {
             ClientError::InvalidResponse("a result arrived without a pending block".into())
         })?;
         let height = block.submission.get_height();
-        self.pending_bytes -= block.submission.block.as_bytes().len();
+        let byte_count = block.submission.block.as_bytes().len();
+        self.pending_bytes -= byte_count;
+        if let Some(sender) = self.client.start_sender() {
+            sender.record_commit(byte_count, received_at - block.accepted_at);
+        }
         let commit = Commit {
             result: parse_result(response, height)?,
             accepted_at: block.accepted_at,

@@ -253,10 +253,18 @@ impl Message {
                     .flat_map(|report| &report.receipts)
                     .map(Bytes::len)
                     .sum(),
-                Self::QueryReply {
-                    answer: Ok(QueryAnswer::Records { proofs, .. }),
+                Self::Query {
+                    query: Query::Values { keys, .. } | Query::Records { keys, .. },
                     ..
-                } => proofs.len(),
+                } => keys.as_bytes().len(),
+                Self::QueryReply {
+                    answer: Ok(QueryAnswer::Values(values)),
+                    ..
+                } => values.as_bytes().len(),
+                Self::QueryReply {
+                    answer: Ok(QueryAnswer::Records { values, proofs, .. }),
+                    ..
+                } => values.as_bytes().len() + proofs.len(),
                 Self::QueryReply {
                     answer:
                         Ok(QueryAnswer::Result {

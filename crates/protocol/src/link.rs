@@ -12,7 +12,7 @@
 //! 4. A node that often receives overtaken frames or packets does not wait for a timeout. It sends
 //!    each small message on both connections, and a probe right behind bulk data. A message for
 //!    which no block waits has no copy.
-//! 5. Bulk messages leave by the height of their block. On a slow link few bytes are in flight,
+//! 5. Bulk messages leave by the height of their block, and queries after them. On a slow link few bytes are in flight,
 //!    and the messages that wait are dropped if they are obsolete, repeated, or optional and old.
 //!
 //! Payloads are thus repeated only on evidence: a peer that is slow on every route gets probes.
@@ -88,7 +88,7 @@ crate::define_counters! {
     drops: "Messages and fragments dropped for an unreachable peer or a full queue.",
     obsolete_messages: "Waiting messages dropped because their attempt had ended.",
     duplicate_messages: "Bulk messages dropped because an equal one still waited for the link.",
-    expired_messages: "Optional bulk messages dropped because the link was congested.",
+    expired_messages: "Optional bulk messages and queries dropped because the link was congested.",
     refusals: "Received messages dropped because a list or a height is above its limit.",
 }
 

@@ -2,6 +2,7 @@
 //!
 //! The coordinator cannot tell a slow sender from a slow shard, and requests a late run for further
 //! shards. A request therefore waits while the uploads that it would compete with are on time.
+//! On a slow link it also waits for every upload of a lower block.
 
 use std::sync::Arc;
 
@@ -34,7 +35,8 @@ impl State {
     fn is_request_deferred(&self, request: &RunRequest) -> bool {
         self.open_uploads.iter().any(|((_, digest), upload)| {
             let is_needed_first = !upload.is_requested && upload.height <= request.height;
-            upload.is_on_time && (is_needed_first || *digest == request.digest)
+            (upload.is_on_time && (is_needed_first || *digest == request.digest))
+                || (upload.height < request.height && self.tracker.congestion.is_link_slow())
         })
     }
 
@@ -97,6 +99,7 @@ mod tests {
             (digest, 5, false, false, false),
             (other_digest, 5, true, true, false),
             (other_digest, 6, false, true, false),
+            (other_digest, 4, true, false, false),
         ] {
             let mut state = State::new(0);
             let upload = OpenUpload {
@@ -106,6 +109,8 @@ mod tests {
             };
             state.open_uploads.insert((0, digest), upload);
             assert_eq!(state.is_request_deferred(&request), expected);
+            (state.tracker.congestion).record_slow_upload(std::time::Duration::from_secs(1), 1);
+            assert_eq!(state.is_request_deferred(&request), expected || height < 5);
         }
     }
 }

@@ -12,6 +12,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{Backoff, LatencyEstimator, RunScheduler, Timestamp, api::Placement};
 
+use super::congestion::Congestion;
+
 /// No block starts above this many unacknowledged bytes. More would only wait in the link's queue.
 const WINDOW_BYTES: usize = 8 << 20;
 /// Repeats are limited to a tenth of the uploaded bytes, and to this many in a burst.
@@ -104,6 +106,8 @@ pub(super) struct Upload {
     /// The most bytes that the client's link has delivered in one sample since the start. It is
     /// `None` while only this shard has received any, which shows nothing about that link.
     peak_bytes: Option<u64>,
+    /// The bytes that the client's link had delivered before the start.
+    earlier_bytes: u64,
     /// Until this time, its last progress excludes a repeat or a relay.
     advancing_until: Timestamp,
 }
@@ -173,7 +177,10 @@ pub(super) struct UploadTracker {
     acknowledged_latency: Duration,
     repeat_credit: isize,
     sample: TransferSample,
+    /// The sum of all samples.
+    delivered_bytes: u64,
     coordinator_probe: CoordinatorProbe,
+    pub(super) congestion: Congestion,
 }
 
 impl UploadTracker {
@@ -194,7 +201,9 @@ impl UploadTracker {
             acknowledged_latency: Duration::ZERO,
             repeat_credit: MAX_REPEAT_CREDIT,
             sample: TransferSample::default(),
+            delivered_bytes: 0,
             coordinator_probe: CoordinatorProbe::default(),
+            congestion: Congestion::new(WINDOW_BYTES / 2),
         }
     }
 
@@ -305,6 +314,7 @@ impl UploadTracker {
                 load,
                 lateness: None,
                 peak_bytes: None,
+                earlier_bytes: self.delivered_bytes,
                 advancing_until: Timestamp::ZERO,
             }
         };
@@ -326,6 +336,7 @@ impl UploadTracker {
             busy_count: busy_links.count() as u64,
             byte_counts,
         };
+        self.delivered_bytes += self.sample.total_bytes;
     }
 
     pub(super) fn get_delivery_time(&self, shard: u16) -> Timestamp {
@@ -357,6 +368,7 @@ impl UploadTracker {
             let age = sample.ended_at - upload.started_at;
             upload.advancing_until = sample.ended_at + MIN_TIMEOUT.max(age);
             self.coordinator_probe.is_needed = true;
+            (self.congestion).record_slow_upload(age, self.delivered_bytes - upload.earlier_bytes);
         }
     }
 

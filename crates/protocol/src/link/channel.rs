@@ -24,7 +24,7 @@ pub(super) const WINDOW_BYTES: usize = 4 << 20;
 pub(super) const WINDOW_FRAMES: usize = 1024;
 /// Bound on the remembered frames beyond each payload and its predecessor.
 const MAX_EMPTY_TRANSMISSIONS: usize = 64;
-/// An optional message that has waited this long would arrive too late to be of use.
+/// An optional message or a query that has waited this long would arrive too late to be of use.
 const MAX_OPTIONAL_AGE: Duration = MAX_QUEUE_DELAY.saturating_mul(2);
 /// A probe has about 20 bytes, so this keeps those of one route to 2% of a link.
 const LINK_BYTES_PER_PROBE: usize = 1 << 10;
@@ -156,7 +156,7 @@ impl Channel {
             queued_at: Some(queued_at),
             height: match priority {
                 Priority::Height(height) => Some(height),
-                Priority::Immediate | Priority::Optional => None,
+                Priority::Immediate | Priority::Query | Priority::Optional => None,
             },
             delivered_at,
             transfer_time: self.congestion_window.estimate_transfer_time(oldest_bytes),
@@ -247,8 +247,13 @@ impl Channel {
         counters: &mut LinkCounters,
     ) {
         let max_age = MAX_OPTIONAL_AGE * u32::from(!self.has_standing_queue(now));
-        if let Some(cutoff) = now.checked_sub(max_age) {
-            counters.expired_messages += self.queue.expire_optional_messages(cutoff);
+        for (priority, max_age) in [
+            (Priority::Query, MAX_OPTIONAL_AGE),
+            (Priority::Optional, max_age),
+        ] {
+            if let Some(cutoff) = now.checked_sub(max_age) {
+                counters.expired_messages += self.queue.expire_unsent_messages(priority, cutoff);
+            }
         }
         while self.payload_bytes < WINDOW_BYTES
             && self.payload_count < WINDOW_FRAMES

@@ -9,6 +9,8 @@ pub(super) enum Priority {
     Immediate,
     /// The block at this height needs the message.
     Height(u64),
+    /// The message belongs to a query, which its coordinator repeats or fails.
+    Query,
     /// The message only fills a cache or measures a path, so its loss delays no block.
     Optional,
 }
@@ -18,6 +20,7 @@ impl Priority {
         match message {
             Message::Session(envelope) => Self::Height(envelope.get_height()),
             Message::Run(run) => Self::Height(run.height),
+            Message::Query { .. } | Message::QueryReply { .. } => Self::Query,
             Message::StoreKeys(_)
             | Message::OpenKeys { .. }
             | Message::OpenBuckets { .. }

@@ -145,12 +145,12 @@ impl MessageQueue {
         (self.entries.iter()).any(|it| it.remainder == (0..byte_count) && it.message == *message)
     }
 
-    /// Returns the index of the oldest unsent optional message, or else the number of messages.
-    fn find_optional_index(&self) -> usize {
-        (self.entries).partition_point(|it| it.is_started() || it.priority < Priority::Optional)
+    /// Returns the index of the oldest unsent message of `priority` or a later one.
+    fn find_index(&self, priority: Priority) -> usize {
+        (self.entries).partition_point(|it| it.is_started() || it.priority < priority)
     }
 
-    /// Inserts `message`, whose encoding has `byte_count` bytes. Drops optional messages, and then the
+    /// Inserts `message`, whose encoding has `byte_count` bytes. Drops optional messages, queries, and then the
     /// first others, until at most `max_bytes` wait, and returns their number. A partly sent message stays: if
     /// each were displaced before its last fragment, the link would deliver none. So do the messages
     /// of the oldest one's attempt, which may alone exceed `max_bytes` and needs them all.
@@ -165,10 +165,12 @@ impl MessageQueue {
         let is_full = |queue: &Self| {
             queue.byte_count + byte_count > max_bytes || queue.entries.len() >= MAX_QUEUED_MESSAGES
         };
-        let mut drop_count =
-            self.drop_messages(self.find_optional_index(), |queue, _| is_full(queue));
-        if priority == Priority::Optional && is_full(self) {
-            return drop_count + 1;
+        let mut drop_count = 0;
+        for dropped in [Priority::Optional, Priority::Query] {
+            drop_count += self.drop_messages(self.find_index(dropped), |queue, _| is_full(queue));
+            if priority == dropped && is_full(self) {
+                return drop_count + 1;
+            }
         }
         let is_started = self.entries.front().is_some_and(Entry::is_started);
         drop_count += self.drop_messages(is_started.into(), |queue, _| {
@@ -205,9 +207,11 @@ impl MessageQueue {
         self.retain_messages(|entry| entry.queued_at > cutoff)
     }
 
-    /// As [`Self::expire_messages`], for the unsent optional ones.
-    pub(super) fn expire_optional_messages(&mut self, cutoff: Timestamp) -> u64 {
-        self.drop_messages(self.find_optional_index(), |_, it| it.queued_at <= cutoff)
+    /// As [`Self::expire_messages`], for the unsent ones of `priority`.
+    pub(super) fn expire_unsent_messages(&mut self, priority: Priority, cutoff: Timestamp) -> u64 {
+        self.drop_messages(self.find_index(priority), |_, it| {
+            it.priority == priority && it.queued_at <= cutoff
+        })
     }
 
     /// Drops the messages that `live_attempts` make obsolete, and returns their number. A partly sent

@@ -14,7 +14,7 @@ use super::{
     activity::Activity,
     channel::{Channel, Progress},
     queue::{FRAGMENT_BYTES, Payload},
-    timers::{HedgeBudget, MAX_PROBE_INTERVAL, ReturnSchedule, Silence},
+    timers::{HedgeBudget, MAX_PROBE_INTERVAL, QueueDelay, ReturnSchedule, Silence},
 };
 use crate::{
     Backoff,
@@ -75,6 +75,7 @@ pub(super) struct Sender {
     round_trip: LatencyEstimator,
     /// How late recent acknowledgements were on the routes in use. It rises at once.
     peer_lag: TimerLag,
+    queue_delay: QueueDelay,
     /// The last round trip of the control channel, if it was on time.
     prompt_round_trip: Option<Duration>,
     /// Time of the last acknowledgement on any route.
@@ -115,6 +116,7 @@ impl Sender {
             }),
             round_trip: LatencyEstimator::new(options.probe_delay / 2),
             peer_lag: TimerLag::default(),
+            queue_delay: QueueDelay::default(),
             prompt_round_trip: None,
             answered_at: Timestamp::ZERO,
             bulk_delivered_at: Timestamp::ZERO,
@@ -290,6 +292,7 @@ impl Sender {
             }
             if connection == Control {
                 (self.peer_lag).record_wakeup(now, frame.sent_at + expected_time);
+                self.queue_delay.record_acknowledgement(now, frame.sent_at);
                 self.prompt_round_trip = Some(elapsed).filter(|_| elapsed <= expected_time);
                 self.resume_sending(now);
             }

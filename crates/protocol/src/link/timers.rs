@@ -11,6 +11,8 @@ use crate::{Backoff, LinkOptions, Timestamp};
 pub(super) const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Upper bound on the interval between two tests of the direct route while a channel uses a relay.
 const MAX_RETURN_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for which a link remembers a [`QueueDelay`].
+const QUEUE_EVIDENCE_DURATION: Duration = Duration::from_secs(8);
 /// Hedges that lose to their originals are held to this fraction of the delivered bytes.
 const DELIVERED_BYTES_PER_HEDGE_BYTE: usize = 32;
 /// A link whose lost hedges exceed that fraction by this much makes no further ones.
@@ -74,6 +76,39 @@ impl ReturnSchedule {
             self.schedule_probe(now, options);
         }
         is_due
+    }
+}
+
+/// The delay of a queue that control frames share with bulk data. The queue drains between two
+/// blocks and fills at once, so the mean round trip does not predict it.
+#[derive(Debug, Default)]
+pub(super) struct QueueDelay {
+    /// The time of the first late acknowledgement since the last prompt one, and the longest delay since.
+    late_period: Option<(Timestamp, Duration)>,
+    peak: Duration,
+    expires_at: Timestamp,
+}
+
+impl QueueDelay {
+    /// Records the acknowledgement of a frame from `sent_at`. A pause of the peer delays no frame that
+    /// was sent after the first late acknowledgement, so only such a frame shows a queue.
+    pub(super) fn record_acknowledgement(&mut self, now: Timestamp, sent_at: Timestamp) {
+        let delay = now.saturating_sub(sent_at);
+        if delay <= MAX_PROBE_INTERVAL {
+            self.late_period = None;
+            return;
+        }
+        let (since, max_delay) = self.late_period.get_or_insert((now, delay));
+        *max_delay = delay.max(*max_delay);
+        if sent_at >= *since {
+            self.peak = (*max_delay).max(self.peak * (now < self.expires_at).into());
+            self.expires_at = now + QUEUE_EVIDENCE_DURATION;
+        }
+    }
+
+    /// Returns the silence that the queue explains: a packet that it drops is repeated twice, with backoff.
+    pub(super) fn compute_timeout(&self, now: Timestamp) -> Duration {
+        (self.peak * 4).min(QUEUE_EVIDENCE_DURATION / 2) * (now < self.expires_at).into()
     }
 }
 

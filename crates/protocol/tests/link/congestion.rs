@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiroa_protocol::{BlockRun, Connection, Message};
+use kiroa_protocol::{BlockRun, Connection, Message, Query};
 use kiroa_types::{Hash, KeyList, Run};
 
 use crate::network::{LATENCY, NODES, Network};
@@ -81,4 +81,62 @@ fn optional_messages_use_only_the_spare_rate_of_a_link() {
     run_for(&mut network, Duration::from_secs(1));
     let counts = [0, 200].map(|index| count_arrivals(&network, &create_keys(index)));
     assert_eq!(counts, [0, 1]);
+}
+
+#[test]
+fn queries_use_only_the_spare_rate_of_a_link() {
+    let create_query = |index| Message::Query {
+        id: Default::default(),
+        query: Query::Values {
+            version: Default::default(),
+            keys: KeyList::from_keys(&vec![Hash([index; 32]); MESSAGE_BYTES / 32]),
+        },
+    };
+    let mut network = create_loaded_link((10..110).map(create_run));
+    (0..200).for_each(|index| send_message(&mut network, create_query(index)));
+    run_for(&mut network, Duration::from_secs(2));
+    let counts = [create_run(109), create_query(199)].map(|it| count_arrivals(&network, &it));
+    assert_eq!(counts, [1, 0]);
+    assert_eq!(network.get_sender_metric("link_pending_bytes"), 0);
+    send_message(&mut network, create_query(200));
+    run_for(&mut network, Duration::from_secs(1));
+    assert_eq!(count_arrivals(&network, &create_query(200)), 1);
+}
+
+/// Sends a small message every 50 ms for `duration`. `get_delay` has the time since the start.
+fn send_small_messages(
+    network: &mut Network,
+    duration: Duration,
+    get_delay: impl Fn(Duration) -> Option<Duration>,
+) {
+    let start = network.now;
+    while network.now < start + duration {
+        network.send_message(vec![0].into());
+        let delay = get_delay(network.now - start);
+        network.run_until(network.now + Duration::from_millis(50), |_| delay);
+    }
+}
+
+#[test]
+fn silence_after_a_recent_queue_is_no_failure_but_after_a_pause_it_is() {
+    let second = Duration::from_secs(1);
+    let get_queue_delay = |_| Some(second / 2);
+    let get_pause_delay = |elapsed| Some(second * 3 - elapsed);
+    let cases: [(&dyn Fn(Duration) -> Option<Duration>, _, _); 3] = [
+        (&get_queue_delay, 4, true),
+        (&get_queue_delay, 10, false),
+        (&get_pause_delay, 4, false),
+    ];
+    for (get_delay, prompt_seconds, is_reachable) in cases {
+        let mut network = Network::new(2);
+        send_small_messages(&mut network, second * 3, get_delay);
+        send_small_messages(&mut network, second * prompt_seconds, |_| Some(LATENCY));
+        send_small_messages(&mut network, second, |_| None);
+        let last_change = network.endpoints[0].machine().reachability.last();
+        assert_eq!(
+            last_change.is_none_or(|it| it.1),
+            is_reachable,
+            "{prompt_seconds} s"
+        );
+    }
 }

@@ -290,3 +290,26 @@ fn every_healthy_shard_gets_a_run_of_every_block() {
         tracker.finish_upload(start + millis(18), last_upload, true);
     }
 }
+
+#[test]
+fn slow_uploads_bound_the_later_blocks_until_commits_are_prompt() {
+    const BLOCK_BYTES: usize = 1 << 20;
+    let mut tracker = create_tracker(SHARD_COUNT);
+    let mut uploads = start_block(&mut tracker, millis(0));
+    let describe_limits = |UploadTracker { congestion, .. }: &UploadTracker| {
+        let counts = (0..100).take_while(|count| congestion.has_capacity(count * BLOCK_BYTES));
+        (counts.count(), congestion.get_queue_delay())
+    };
+    for now in (200..=2000).step_by(200).map(millis) {
+        assert_eq!(describe_limits(&tracker).0 == 100, now <= millis(600));
+        tracker.record_sample(now, (0..SHARD_COUNT).map(|it| (it, 10_000)).collect());
+        uploads.iter_mut().for_each(|it| tracker.apply_sample(it));
+    }
+    tracker.congestion.record_commit(BLOCK_BYTES, millis(3000));
+    assert_eq!(describe_limits(&tracker), (1, millis(2000)));
+    let limits = [(); 4].map(|()| {
+        tracker.congestion.record_commit(BLOCK_BYTES, millis(100));
+        describe_limits(&tracker)
+    });
+    assert_eq!(limits, [2, 3, 4, 100].map(|it| (it, millis(0))));
+}

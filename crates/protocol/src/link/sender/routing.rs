@@ -158,6 +158,7 @@ impl Sender {
     fn confirm_relay(&mut self, now: Timestamp, round_trip: Duration, context: &mut LinkContext) {
         self.round_trip = LatencyEstimator::new(round_trip.min(self.round_trip.mean()));
         (self.peer_lag, self.next_hedge_at) = (TimerLag::default(), now);
+        self.queue_delay = Default::default();
         let silence = self.build_silence(now, context);
         if let Some(known) = &mut self.get_flow_mut(Bulk).silence {
             known.backoff = silence.backoff;

@@ -168,8 +168,9 @@ impl Sender {
         // Time for which this node itself did not run is no evidence against the peer.
         silence.since += now - silence.next_round_at;
         let mut silence = *silence;
-        let peer_deadline =
-            silence.since.max(self.answered_at) + self.compute_peer_timeout(context);
+        let peer_timeout =
+            (self.compute_peer_timeout(context)).max(self.queue_delay.compute_timeout(now));
+        let peer_deadline = silence.since.max(self.answered_at) + peer_timeout;
         if connection == Control && now >= peer_deadline {
             self.suspend_sending(now);
         }
