@@ -16,3 +16,13 @@ may be the key digests.
 
 `benchmarks/upgrade.py OLD NEW --cache CACHE --accounts 10000000 --hosts 3 --host-interval 10 --faults --blocks 700 --rules-height 620`, from `71430b70` to `d803e74a`, on 14 cores of a busy machine.
 Blocks had 20,000 payments in two assets, and 1% of the messages were 2 s late. Through 194 pauses and kills of shards, all 700 header hashes equalled the reference's. The slowest block took 597 ms.
+
+## The bounds of the gateway and the mempool
+
+`ACCOUNT_COUNT=10000000 FILL_COUNT=2000000 DURATION_SECONDS=25 benchmarks/gateway.sh` on an idle 32-core EPYC, three alternating runs.
+
+| | `a7aaac6a` | `895441ce` |
+|---|---|---|
+| 67,000 payments a second, p50 / p99 ms to `committed` | 184 / 259, 176 / 254, 177 / 249 | 184 / 257, 189 / 268, 174 / 244 |
+| look-ups meanwhile, p99 ms | 5.7, 5.0, 5.3 | 5.3, 5.6, 4.8 |
+| the fill, thousand payments a second | 60, 68, 84 | 107, 114, 116 |
