@@ -27,7 +27,7 @@ In 36 s, 0 to 2 blocks committed, against 4 to 7 with `--max-pending 1`. The cli
 | before | 1 | 5 to 7 |
 | a bound of 1 s at the peak rate, and the leader's timeout | 3, 4, 5, 7 | |
 | `QueueDelay` | 2, 3, 4, 5 | 4, 5, 6 |
-| a bound of 500 ms at the mean rate, and the order of requested runs | 3, 4, 5, 5, 9 | |
+| a bound of 500 ms at the mean rate, and the order of requested runs | 3, 4, 4, 5, 5, 5, 9, 9 | |
 
 `QueueDelay` shows no gain in these counts. In the two logs that were read, it ended the changes of reachability within 4 to 17 s of the onset; before, they continued throughout.
 
@@ -40,4 +40,4 @@ In 36 s, 0 to 2 blocks committed, against 4 to 7 with `--max-pending 1`. The cli
 
 **Remains.** The first slow block takes 5 to 25 s, with or without a backlog. A sudden delay looks like a failure, so it gets backups and often an election. The senders also still use the old rate,
 overflow the queues, and some TCP connections then pause for over 5 s. A leader whose zone has the longest queue is replaced as slow.
-`tests/known_issues/scripts/preloading/backlog_on_slow_zone_links_stalls_commits.py` requires 4 blocks, and still failed in 1 of 5 runs.
+`tests/known_issues/scripts/preloading/backlog_on_slow_zone_links_stalls_commits.py` requires 4 blocks, and still failed in 1 of 8 runs.
