@@ -22,7 +22,6 @@ SLOW_TIMEOUT_SECONDS = 1100
 
 # No race decides their result. When a fix makes one pass, CI fails until its entry is deleted.
 DETERMINISTIC_SCRIPTS = [
-    "history/child_refuses_root_without_error_kind",
 ]
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
@@ -37,10 +36,8 @@ FIXED_SLOW_SCRIPTS = [
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
 OTHER_SCRIPTS = [
-    "history/split_drops_retained_versions",
     "membership/recover_hangs_while_peers_refuse",
     "membership/recover_refuses_partition_with_older_survivor",
-    "membership/split_drops_proofs_of_retained_heights",
     "membership/split_with_lagging_children_never_ends",
     "membership/up_never_restarts_emptied_parent",
     "storage/transfer_on_slow_link_repeats_its_pieces",

@@ -61,6 +61,7 @@ mod recovery_request;
 mod replay;
 mod replica;
 mod report;
+mod retained_versions;
 mod scrubber;
 mod segment_repair;
 mod sharing;

@@ -2,7 +2,7 @@
 
 use kiroa_protocol::{JobClass, Metrics, Timestamp};
 use kiroa_storage::{CheckpointProgress, Storage, StorageError, TransferPiece, TransferRequest};
-use kiroa_trie::{Store, StoreError};
+use kiroa_trie::{RestoreLimits, Store, StoreError};
 use kiroa_types::StateVersion;
 
 use crate::{
@@ -82,6 +82,10 @@ impl Maintenance {
             || self.checkpoints.is_running()
             || self.merges.is_running()
             || self.segment_repair.is_running()
+    }
+
+    pub(crate) fn get_restore_limits(&self) -> RestoreLimits {
+        self.pruning.get_restore_limits()
     }
 
     pub(crate) fn is_merging(&self) -> bool {
@@ -180,10 +184,12 @@ impl Maintenance {
             .min(pinned_height)
             .min(logged_height);
         if let Some(oldest) = self.pruning.poll_job(read_height, pending_bytes) {
+            let limits = self.get_restore_limits();
             // The job is short and takes locks that staging and hashing need, so it must not be
             // preempted for long. It also allocates the pages for the next blocks' new records.
             self.run_job(JobClass::Critical, move |store, _| {
                 store.prefault_growth();
+                store.trim_restored_versions(limits);
                 MaintenanceEvent::Pruned(store.prune(oldest))
             });
         }

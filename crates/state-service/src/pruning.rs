@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use kiroa_trie::RestoreLimits;
 use kiroa_types::StateVersion;
 
 pub(crate) struct Pruning {
@@ -10,6 +11,10 @@ pub(crate) struct Pruning {
     retained: VecDeque<(StateVersion, u64)>,
     max_count: usize,
     max_bytes: u64,
+    /// Whether the version that the last load or replay has left is still retained.
+    is_first_retained: bool,
+    /// The part of `max_bytes` that is left for the versions below that one.
+    restorable_bytes: u64,
     /// Whether the watermark has moved since the last job began.
     has_new_version: bool,
     is_running: bool,
@@ -27,6 +32,8 @@ impl Pruning {
             retained: [(watermark, total_bytes)].into(),
             max_count,
             max_bytes,
+            is_first_retained: true,
+            restorable_bytes: max_bytes,
             has_new_version: false,
             is_running: false,
         }
@@ -34,6 +41,15 @@ impl Pruning {
 
     pub(crate) fn is_running(&self) -> bool {
         self.is_running
+    }
+
+    /// Returns which versions below the oldest one the limits cover.
+    pub(crate) fn get_restore_limits(&self) -> RestoreLimits {
+        let (watermark, _) = self.retained[self.retained.len() - 1];
+        RestoreLimits {
+            min_height: watermark.height.saturating_sub(self.max_count as u64),
+            max_bytes: self.restorable_bytes,
+        }
     }
 
     pub(crate) fn push_committed(&mut self, watermark: StateVersion, total_bytes: u64) {
@@ -60,7 +76,12 @@ impl Pruning {
             && (self.retained.len() - 1 > self.max_count || total_bytes - bytes > max_bytes)
         {
             self.retained.pop_front();
+            self.is_first_retained = false;
         }
+        self.restorable_bytes = match self.is_first_retained {
+            true => max_bytes.saturating_sub(total_bytes - self.retained[0].1),
+            false => 0,
+        };
         self.is_running =
             std::mem::take(&mut self.has_new_version) || self.retained.len() < initial_count;
         self.is_running.then(|| self.retained[0].0)

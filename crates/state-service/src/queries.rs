@@ -11,8 +11,9 @@ use kiroa_types::{
 };
 
 use crate::{
-    error::{convert_storage_error, convert_store_error, report_store_error},
+    error::convert_storage_error,
     recovery_request::{RecoveryRequest, ReplicaEvidence},
+    retained_versions::RetainedVersions,
     state::LoadedState,
 };
 
@@ -96,15 +97,11 @@ fn read_records(
 
 fn prepare_store_lookup(
     state: &LoadedState,
-    look_up: impl FnOnce(&Store) -> Result<QueryAnswer, StoreError> + Send + 'static,
+    version: StateVersion,
+    look_up: impl Fn(&Store) -> Result<QueryAnswer, StoreError> + Send + 'static,
 ) -> Lookup<QueryAnswer> {
-    let (store, storage) = (state.chain().store().clone(), state.storage().clone());
-    Box::new(move || {
-        look_up(&store).map_err(|error| {
-            report_store_error(&storage, &error);
-            convert_store_error(error)
-        })
-    })
+    let versions = RetainedVersions::new(state);
+    Box::new(move || versions.run_lookup(version, look_up))
 }
 
 /// Reads no receipts: their log record can be unreadable while the header is intact.
@@ -134,7 +131,7 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
             if !is_held || chain.is_unconfirmed(version) {
                 return Err(ReadRefusal::NotCaughtUp);
             }
-            Ok(prepare_store_lookup(state, move |store| {
+            Ok(prepare_store_lookup(state, version, move |store| {
                 store.read(version, keys.as_keys()).map(QueryAnswer::Values)
             }))
         }
@@ -146,9 +143,11 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
         {
             Err(ReadRefusal::NotCaughtUp)
         }
-        Query::Records { version, keys } => Ok(prepare_store_lookup(state, move |store| {
-            read_records(store, version, &keys)
-        })),
+        Query::Records { version, keys } => {
+            Ok(prepare_store_lookup(state, version, move |store| {
+                read_records(store, version, &keys)
+            }))
+        }
         Query::Result { height } => {
             let find_header = prepare_header_lookup(state, height)?;
             let recent = state.chain().headers().find_block(height);
@@ -193,11 +192,16 @@ fn prepare_client_request(
         ReplicaRequest::GetRoot { height } => {
             let height = height.unwrap_or(state.chain().get_watermark().height);
             let find_header = prepare_header_lookup(state, height)?;
-            Ok(Box::new(move || match find_header()? {
-                header if header.subtree_root == SubtreeRoot::UNKNOWN => {
-                    Err(ReadRefusal::VersionUnavailable)
+            let versions = RetainedVersions::new(state);
+            Ok(Box::new(move || {
+                let mut committed = find_header()?;
+                // The child of a split has copied this header from its parent.
+                if committed.subtree_root == SubtreeRoot::UNKNOWN {
+                    let version = committed.header.version;
+                    committed.subtree_root =
+                        versions.run_lookup(version, |store| store.compute_root(version))?;
                 }
-                header => Ok(ReplicaResponse::Root(header.into())),
+                Ok(ReplicaResponse::Root(committed.into()))
             }))
         }
     }

@@ -7,7 +7,7 @@ use kiroa_protocol::{JobClass, LiveAttempt, Metrics, Stage, Timestamp};
 use kiroa_storage::{
     BlockRecord, CommittedHeader, Recovered, Storage, StorageError, TransferPiece, TransferRequest,
 };
-use kiroa_trie::{EarlyUpdates, Store, StoreError};
+use kiroa_trie::{EarlyUpdates, RestoreLimits, Store, StoreError};
 use kiroa_types::{Header, KeyList, SessionId, StateVersion, SubtreeRoot};
 
 use crate::{
@@ -169,6 +169,10 @@ impl LoadedState {
 
     pub(crate) fn is_voting(&self) -> bool {
         self.is_voting
+    }
+
+    pub(crate) fn get_restore_limits(&self) -> RestoreLimits {
+        self.maintenance.get_restore_limits()
     }
 
     pub(crate) fn is_resident(&self) -> bool {

@@ -137,6 +137,20 @@ impl StripeChanges {
         difference
     }
 
+    /// Returns the changes of `self` and of `other`, which have no key in common. They have no index
+    /// and no ranks.
+    pub(crate) fn unite_changes(&self, other: &Self) -> Self {
+        let mut changes = Vec::from_iter([self, other].into_iter().flat_map(|stripe| {
+            (stripe.changes.iter()).map(|change| (&change.key, stripe.get_values(change)))
+        }));
+        changes.sort_by(|left, right| compare_keys(left.0, right.0));
+        let mut united = Self::with_capacity(changes.len());
+        for (key, [old_value, new_value]) in changes {
+            united.push_change(key, old_value, new_value, None);
+        }
+        united
+    }
+
     /// Returns the values before and after `change`.
     #[inline(always)]
     fn get_values<'a>(&'a self, change: &'a Change) -> [&'a [u8]; 2] {

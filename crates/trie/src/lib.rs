@@ -23,6 +23,7 @@
 //! | `reader`, `view`, `read` | the records at any version |
 //! | `resolve`, `base_records`, `write_set`, `digest`, `encoding` | write sets |
 //! | `preparation`, `early` | work on a block's keys, and on a part of its updates |
+//! | `restore` | versions below the oldest retained one |
 //! | `prove`, `undo_tree`, `proof` | proofs |
 
 mod arena;
@@ -59,6 +60,7 @@ mod reader;
 mod record;
 mod replay;
 mod resolve;
+mod restore;
 mod segment;
 mod shape;
 mod store;
@@ -91,6 +93,7 @@ pub use proof::{
 };
 pub use range_root::hash_records;
 pub use record::decode_records;
+pub use restore::RestoreLimits;
 pub use segment::{
     EncodedSegment, SegmentFile, SegmentHeader, SegmentLimits, SegmentRead, SegmentReader,
     decode_segment, encode_segments, restrict_segment,

@@ -33,7 +33,7 @@ use self::{
 pub(crate) use self::{
     loading::LoadingTable,
     open::OpenKeys,
-    prove::prove_paged_key,
+    prove::{hash_paged_range, prove_paged_key},
     reads::{BucketReads, Stall, complete_attempt},
     sharing::{SharedBucket, SharedBuckets},
     snapshot::Snapshot,

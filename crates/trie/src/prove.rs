@@ -1,7 +1,7 @@
 //! Proofs at any retained version. Stored nodes are used wherever the version agrees with the
 //! cursor, or with the base of a dense delta; the others are recomputed from records.
 
-use std::{convert::Infallible, ops::Range};
+use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use kiroa_types::{Hash, Key, StateVersion, SubtreeRoot};
 
@@ -11,7 +11,7 @@ use crate::{
     changes::{Change, Delta},
     layout::extract_bits,
     node::{get_bit, is_leaf},
-    paged::prove_paged_key,
+    paged::{hash_paged_range, prove_paged_key},
     paging::ReadPurpose,
     pair_tree::PairTree,
     path::Path,
@@ -21,6 +21,7 @@ use crate::{
     subtree::{HashedTable, Subtree},
     subtree_hasher::hash_borrowed_subtrees,
     undo_tree::UndoNode,
+    version::Version,
     view::keep_first_entries,
 };
 
@@ -37,7 +38,20 @@ impl Store {
         let stripe_index = self.layout.find_stripe(key.get_prefix());
         let top_nodes =
             (version.get_summary(stripe_index)).map_or(&[][..], |summary| &summary.top_nodes);
-        let (stripe, reader) = (&self.stripes[stripe_index], self.create_reader(&version));
+        let mut proof = self.prove_in_stripe(&version, top_nodes, key)?;
+        proof.prepend_subtrees(&version.list_stripe_roots(), stripe_index);
+        Ok(PartialProof(proof))
+    }
+
+    /// Returns the proof of `key` under the root of its stripe, which has `top_nodes` at `version`.
+    pub(crate) fn prove_in_stripe(
+        &self,
+        version: &Arc<Version>,
+        top_nodes: &[Hash],
+        key: &Key,
+    ) -> Result<Proof, StoreError> {
+        let stripe_index = self.layout.find_stripe(key.get_prefix());
+        let (stripe, reader) = (&self.stripes[stripe_index], self.create_reader(version));
         let mut proofs =
             self.run_attempts(ReadPurpose::Other, vec![reader], 0, |reader, reads| {
                 let (tree, contents) = stripe.lock_hashes();
@@ -57,9 +71,36 @@ impl Store {
                 };
                 Ok(prover.prove_key(key, 0))
             })?;
-        let mut proof = proofs.remove(0);
-        proof.prepend_subtrees(&version.list_stripe_roots(), stripe_index);
-        Ok(PartialProof(proof))
+        Ok(proofs.remove(0))
+    }
+
+    /// Returns the hash of each of one stripe's `ranges` at `version`, without moving the cursor.
+    pub(crate) fn hash_ranges(
+        &self,
+        version: &Arc<Version>,
+        stripe_index: usize,
+        ranges: Vec<PrefixRange>,
+    ) -> Result<Vec<Hash>, StoreError> {
+        self.run_attempts(ReadPurpose::Other, ranges, 0, |&mut range, reads| {
+            let mut reader = self.create_reader(version);
+            let (tree, contents) = self.stripes[stripe_index].lock_hashes();
+            let path = reader.find_path(&contents.cursor)?;
+            let cursor = match &contents.table {
+                StripeTable::Resident(table) => HashedTable { table, tree: &tree },
+                StripeTable::Paged(table) => {
+                    return hash_paged_range(table, path, stripe_index, range, reads);
+                }
+            };
+            let mut prover = Prover {
+                cursor,
+                path,
+                stripe_index,
+                top_nodes: &[],
+                layers: Vec::new(),
+            };
+            let node = prover.find_node(range);
+            Ok(prover.hash_nodes(vec![node])[0])
+        })
     }
 }
 
@@ -314,15 +355,19 @@ pub(crate) fn extend_proof<E>(
     {
         // Only a sibling that becomes the end of the path needs its record.
         let is_end = is_leaf(&hash) && proof == Proof::default();
-        proof.prepend_sibling(
-            &match is_end.then(|| find_leaf(range)).transpose()?.flatten() {
-                Some(ProofLeaf { key, value_hash }) => SubtreeRoot::Leaf { key, value_hash },
-                None if hash == Hash::ZERO => SubtreeRoot::Empty,
-                None => SubtreeRoot::Internal(hash),
-            },
-        );
+        let leaf = is_end.then(|| find_leaf(range)).transpose()?.flatten();
+        proof.prepend_sibling(&describe_node(hash, leaf));
     }
     Ok(proof)
+}
+
+/// Returns the node with `hash`, which is `leaf` if that is given.
+pub(crate) fn describe_node(hash: Hash, leaf: Option<ProofLeaf>) -> SubtreeRoot {
+    match leaf {
+        Some(ProofLeaf { key, value_hash }) => SubtreeRoot::Leaf { key, value_hash },
+        None if hash == Hash::ZERO => SubtreeRoot::Empty,
+        None => SubtreeRoot::Internal(hash),
+    }
 }
 
 /// Returns the proof of `key` under the node at `depth`, whose sorted records are `records`.

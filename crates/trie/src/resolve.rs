@@ -72,12 +72,20 @@ impl Store {
         self.decode_at_version(&self.find_version(base)?, encoded)
     }
 
-    pub(crate) fn decode_at_version<'a>(
+    pub(crate) fn decode_at_version(
         &self,
         base: &Arc<Version>,
-        encoded: &'a [u8],
+        encoded: &[u8],
     ) -> Result<WriteSet, StoreError> {
-        let groups = parse_entries(&self.layout, encoded, |_| true)?;
+        self.decode_entries(base, &parse_entries(&self.layout, encoded, |_| true)?)
+    }
+
+    /// Resolves the entries of each stripe against `base`.
+    pub(crate) fn decode_entries<'a>(
+        &self,
+        base: &Arc<Version>,
+        groups: &[Vec<Entry<'a>>],
+    ) -> Result<WriteSet, StoreError> {
         let entry_count = groups.iter().map(Vec::len).sum();
         let select_key =
             |entry: &Entry<'a>| entry.get_key().ok_or(find_neighborhood(entry.prefix()));

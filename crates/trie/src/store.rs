@@ -15,6 +15,7 @@ use crate::{
     paged::Stall,
     paging::ReadPurpose,
     path::PathCache,
+    restore::RestoredVersions,
     stripe::{Stripe, StripeTable},
     version::{Edge, Version},
     workers::run_tasks,
@@ -29,6 +30,7 @@ pub struct Store {
     pub(crate) paths: PathCache,
     /// The retained versions in staging order, so a parent precedes its children.
     versions: RwLock<Vec<Arc<Version>>>,
+    pub(crate) restored: RestoredVersions,
     /// `None` if the store has no files, and therefore stays resident.
     pub(crate) reader: Option<Arc<dyn SegmentReader>>,
     pub(crate) memory_limit: AtomicU64,
@@ -65,6 +67,7 @@ impl Store {
             stripes,
             paths: PathCache::default(),
             versions: RwLock::new(vec![version.clone()]),
+            restored: RestoredVersions::default(),
             reader,
             memory_limit: u64::MAX.into(),
             read_counts: Mutex::default(),
@@ -98,13 +101,20 @@ impl Store {
 
     pub(crate) fn find_version(&self, id: StateVersion) -> Result<Arc<Version>, StoreError> {
         let versions = self.versions.read();
-        Ok(versions[find_position(&versions, id)?].clone())
+        let result = find_position(&versions, id).map(|position| versions[position].clone());
+        drop(versions);
+        result.or_else(|error| self.restored.find_hashed_version(id).ok_or(error))
+    }
+
+    pub(crate) fn find_oldest_version(&self) -> Arc<Version> {
+        self.versions.read()[0].clone()
     }
 
     /// Makes `version` the only retained one.
     pub(crate) fn replace_versions(&self, version: Arc<Version>) {
         let removed = std::mem::replace(&mut *self.versions.write(), vec![version]);
         removed.iter().for_each(|version| version.mark_removed());
+        self.restored.clear_versions();
         self.paths.clear_paths();
     }
 
@@ -259,15 +269,18 @@ impl Store {
     /// Cheap if the version hashed last is `version` or a descendant; otherwise it hashes.
     /// After [`StoreError::Unreadable`] the versions are removed, and a later call frees them.
     pub fn prune(&self, version: StateVersion) -> Result<(), StoreError> {
-        let oldest = {
+        let (oldest, position) = {
             let mut versions = self.versions.write();
             let position = find_position(&versions, version)?;
             versions[..position]
                 .iter()
                 .for_each(|older| older.mark_removed());
             remove_orphans(&mut versions, position);
-            versions[0].clone()
+            (versions[0].clone(), position)
         };
+        if position > 0 {
+            self.restored.clear_versions();
+        }
         let stripes = self
             .stripes
             .iter()

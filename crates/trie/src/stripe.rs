@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// Each version keeps the hash tree down to this level.
-const TOP_LEVEL: u32 = 6;
+pub(crate) const TOP_LEVEL: u32 = 6;
 pub(crate) const TOP_NODE_BYTES: usize = size_of::<Hash>() << (TOP_LEVEL + 1);
 
 /// The records at the cursor. A resident stripe may become paged, but not the reverse.

@@ -118,9 +118,18 @@ impl State for Service<Replica> {
         &self,
         request: Request<proto::GetSubtreeRootRequest>,
     ) -> Result<Response<proto::GetSubtreeRootResponse>, Status> {
-        let height = Some(request.get_ref().height);
-        let response = self.run_query(ReplicaRequest::GetRoot { height }).await?;
-        let ReplicaResponse::Root(committed) = response.map_err(convert_refusal)? else {
+        let height = request.get_ref().height;
+        let request = ReplicaRequest::GetRoot {
+            height: Some(height),
+        };
+        let response = self
+            .run_query(request)
+            .await?
+            .map_err(|refusal| match refusal {
+                ReadRefusal::VersionUnavailable => encode_status(ApiError::NotRetained { height }),
+                refusal => convert_refusal(refusal),
+            });
+        let ReplicaResponse::Root(committed) = response? else {
             return Err(report_mismatch());
         };
         Ok(Response::new(proto::GetSubtreeRootResponse {

@@ -42,16 +42,49 @@ fn query_records(cluster: &mut Cluster, version: StateVersion) -> Result<QueryAn
 fn records_are_proved_at_every_retained_version_and_refused_below() {
     let mut cluster = Cluster::create_voting(1);
     cluster.commit_blocks(10);
-    let pruned = cluster.leader.headers[5].version;
-    let answer = query_records(&mut cluster, pruned);
+    assert_retained_versions(&mut cluster);
+}
+
+#[test]
+fn versions_below_a_restart_a_replay_or_a_transfer_are_retained() {
+    for (missed_count, is_disk_lost) in [(0, false), (40, false), (0, true)] {
+        let mut cluster = Cluster::create_stopped(3);
+        cluster.options.storage.retained_block_count = 1000;
+        cluster.options.storage.max_retained_bytes = 1 << 30;
+        cluster.options.catch_up_reply_bytes = 1 << 20;
+        cluster.start_nodes();
+        cluster.commit_blocks(10);
+        cluster.run_heartbeats(100);
+        cluster.nodes[0].is_isolated = true;
+        cluster.commit_blocks(missed_count);
+        cluster.nodes[0].is_isolated = false;
+        if is_disk_lost {
+            cluster.nodes[0].disk = Default::default();
+        }
+        cluster.restart_node(0);
+        cluster.run_heartbeats(1000);
+        assert_eq!(cluster.get_metric(0, "catch_up_replays") > 0, missed_count > 0);
+        for _ in 0..3 {
+            assert_retained_versions(&mut cluster);
+            cluster.commit_blocks(2);
+            cluster.run_heartbeats(100);
+        }
+    }
+}
+
+/// Asserts that replica 0 proves the records at its last five versions, and at no earlier one.
+fn assert_retained_versions(cluster: &mut Cluster) {
+    let last_height = cluster.leader.get_committed().height as usize;
+    let pruned = cluster.leader.headers[last_height - 5].version;
+    let answer = query_records(cluster, pruned);
     assert_eq!(answer, Err(ReadRefusal::VersionUnavailable));
-    for height in 6..=10 {
+    for height in last_height - 4..=last_height {
         let version = cluster.leader.headers[height].version;
         let Ok(QueryAnswer::Records {
             root,
             values,
             proofs,
-        }) = query_records(&mut cluster, version)
+        }) = query_records(cluster, version)
         else {
             panic!("height {height} is not retained");
         };

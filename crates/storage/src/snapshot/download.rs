@@ -9,7 +9,11 @@ use kiroa_trie::{Layout, SegmentRange, decode_segment};
 use kiroa_types::{Header, Rules, StateVersion, SubtreeRoot};
 use rayon::prelude::*;
 
-use super::{Progress, SnapshotError, rebuild::Rebuild, wrap_io, writer::SnapshotWriter};
+use super::{
+    Progress, SnapshotError,
+    rebuild::{Rebuild, RecordSink},
+    wrap_io,
+};
 use crate::{
     CommittedHeader, RangeRecords, StorageError, TransferPiece, TransferRequest,
     checkpoint::{derive_layout, find_next_prefix},
@@ -346,12 +350,12 @@ impl<'a> Spool<'a> {
         Ok(fetch_header(self.source, self.layout.partition(), first_height)?.header)
     }
 
-    /// Appends the records at `header`, the result of [`download_partitions`], to `writer`, and
+    /// Passes the records at `header`, the result of [`download_partitions`], to `append_records`, and
     /// returns their root.
     pub(super) fn write_records(
         &self,
         header: &Header,
-        writer: &mut SnapshotWriter,
+        append_records: &mut RecordSink<'_>,
     ) -> Result<SubtreeRoot, SnapshotError> {
         let read_write_set = |height: u64| {
             let index = self.blocks.binary_search_by_key(&height, |it| it.height);
@@ -374,8 +378,7 @@ impl<'a> Spool<'a> {
             read_write_set,
             should_check_values: false,
         };
-        let result: Result<_> =
-            rebuild.write_records(segments, &mut |it| writer.append_records(it));
+        let result: Result<_> = rebuild.write_records(segments, append_records);
         result.map_err(|error| self.report_failure(error))
     }
 }

@@ -6,7 +6,7 @@ use kiroa_types::{Header, Partitioning, SubtreeRoot};
 use rayon::prelude::*;
 
 use super::{
-    Metadata, PieceSource, Progress, SnapshotError, check_root,
+    ExportTarget, Metadata, PieceSource, Progress, SnapshotError, check_root,
     download::{Spool, download_partitions, fetch_header, fetch_rules},
     get_partition_path, wrap_io,
     writer::SnapshotWriter,
@@ -60,11 +60,12 @@ impl Export<'_> {
     fn write_single_file(&self) -> Result<Header, SnapshotError> {
         let mut writer = SnapshotWriter::create(self.path)?;
         let partitions = Vec::from_iter(0..self.partitioning.partition_count());
-        let (header, spools) = self.download(&partitions, get_parent(self.path))?;
+        let target = self.source.find_target()?;
+        let (header, spools) = self.download(target, &partitions, get_parent(self.path))?;
         let mut roots = Vec::new();
         for spool in spools {
             (self.report_progress)("writing", roots.len() as u64, partitions.len() as u64);
-            roots.push(spool.write_records(&header, &mut writer)?);
+            roots.push(spool.write_records(&header, &mut |it| writer.append_records(it))?);
         }
         check_root(&header, &roots)?;
         writer.finish(self.build_metadata(header, 0, Vec::new())?, 0)?;
@@ -89,7 +90,8 @@ impl Export<'_> {
             .iter()
             .map(create_writer)
             .collect::<Result<_, _>>()?;
-        let (header, mut spools) = self.download(partitions, existing_directory)?;
+        let target = self.source.find_target()?;
+        let (header, mut spools) = self.download(target, partitions, existing_directory)?;
         let mut computed_roots = Vec::new();
         for writers in writers.chunks_mut(job_count) {
             (self.report_progress)(
@@ -98,13 +100,14 @@ impl Export<'_> {
                 partitions.len() as u64,
             );
             let jobs = spools.par_drain(..writers.len()).zip(writers);
-            let roots = jobs.map(|(spool, writer)| spool.write_records(&header, writer));
+            let roots = jobs.map(|(spool, writer)| {
+                spool.write_records(&header, &mut |it| writer.append_records(it))
+            });
             computed_roots.extend(roots.collect::<Result<Vec<_>, _>>()?);
         }
         let find_root = |partition| match partitions.iter().position(|&other| other == partition) {
             Some(index) => Ok(computed_roots[index]),
-            None => fetch_header(self.source, partition, header.version.height)
-                .map(|committed| committed.subtree_root),
+            None => self.find_root(partition, header, existing_directory),
         };
         let roots = (0..self.partitioning.partition_count()).map(find_root);
         let metadata =
@@ -116,12 +119,30 @@ impl Export<'_> {
         Ok(header)
     }
 
+    /// Returns the root at `header` of a `partition` that is not exported. The child of a split has no
+    /// root in the headers that it has copied, so its records are then downloaded and hashed.
+    fn find_root(
+        &self,
+        partition: u16,
+        header: Header,
+        spool_directory: &Path,
+    ) -> Result<SubtreeRoot, SnapshotError> {
+        let height = header.version.height;
+        let root = fetch_header(self.source, partition, height)?.subtree_root;
+        if root != SubtreeRoot::UNKNOWN {
+            return Ok(root);
+        }
+        let (_, spools) =
+            self.download(ExportTarget::Exact(height), &[partition], spool_directory)?;
+        spools[0].write_records(&header, &mut |_| Ok(()))
+    }
+
     fn download(
         &self,
+        target: ExportTarget,
         partitions: &[u16],
         spool_directory: &Path,
     ) -> Result<(Header, Vec<Spool<'_>>), SnapshotError> {
-        let target = self.source.find_target()?;
         let create_spool = |&partition: &u16| {
             let layout = kiroa_trie::Layout::new(self.partitioning, partition, 1)?;
             Spool::create(self.source, target, layout, spool_directory)

@@ -15,7 +15,7 @@ const REBUILT_BYTES: usize = 128 << 20;
 const APPLIED_BYTES: usize = 4 << 20;
 
 /// Receives packed records in key order.
-type RecordSink<'a> = dyn FnMut(&[u8]) -> Result<(), StorageError> + 'a;
+pub(super) type RecordSink<'a> = dyn FnMut(&[u8]) -> Result<(), StorageError> + 'a;
 
 /// The records of one partition at `version`, from its segments and the write sets between their
 /// heights and that version's.

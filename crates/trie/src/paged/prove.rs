@@ -88,7 +88,72 @@ pub(crate) fn prove_paged_key(
     prover.prove_key(key, 0, reads)
 }
 
+/// Returns the hash of `range` in `table`, at the target of `path`.
+pub(crate) fn hash_paged_range(
+    table: &PagedTable,
+    path: &Path,
+    stripe_index: usize,
+    range: PrefixRange,
+    reads: &mut BucketReads,
+) -> Result<Hash, Stall> {
+    let prover = Prover {
+        table,
+        path,
+        stripe_index,
+        top_nodes: &[],
+    };
+    let (layers, mut parts) = (prover.list_layers(range), Vec::new());
+    match table.find_position(range) {
+        Position::Node(location) if location.range != range => {
+            parts.push(Part::Bucket(location, layers))
+        }
+        position => prover.collect_parts(position, &layers, &mut parts),
+    }
+    let loaded = table.load_buckets(&Vec::from_iter(iter_locations(&parts)), reads)?;
+    let mut buckets = (loaded.subtrees.iter()).map(|span| &loaded.records[span.records.clone()]);
+    let mut batch = SparseBatch::default();
+    append_subtree(&mut batch, range, &parts, &mut buckets);
+    Ok(batch.hash_subtrees()[0])
+}
+
+fn iter_locations(parts: &[Part<'_>]) -> impl Iterator<Item = Location> {
+    parts.iter().filter_map(|part| match part {
+        Part::Stub(_) => None,
+        Part::Bucket(location, _) => Some(*location),
+    })
+}
+
+/// Appends the subtree at `range`, which consists of `parts`. `buckets` yields their stored records.
+fn append_subtree<'a, 'b: 'a>(
+    batch: &mut SparseBatch<'a>,
+    range: PrefixRange,
+    parts: &[Part<'a>],
+    buckets: &mut impl Iterator<Item = &'a [RecordRef<'b>]>,
+) {
+    for part in parts {
+        match part {
+            Part::Stub(stub) => batch.stubs.push(*stub),
+            Part::Bucket(location, layers) => {
+                let stored = buckets.next().expect("each location has a subtree");
+                let range = std::cmp::max_by_key(range, location.range, |it| it.depth);
+                batch.records.extend(apply_layers(range, layers, stored));
+            }
+        }
+    }
+    batch.end_subtree(range);
+}
+
 impl<'a> Prover<'a> {
+    /// Returns the changes of each step in `range`.
+    fn list_layers(&self, range: PrefixRange) -> Vec<Layer<'a>> {
+        let create_layer = |step: &'a Step| Layer {
+            step,
+            changes: step.find_delta(range.first).list_changes(),
+        };
+        let layers: Vec<_> = self.path.steps().iter().map(create_layer).collect();
+        select_layers(&layers, range)
+    }
+
     /// Returns the proof of `key` under the node at `root_depth`, or under the stripe's root.
     fn prove_key(
         &self,
@@ -98,12 +163,7 @@ impl<'a> Prover<'a> {
     ) -> Result<Proof, Stall> {
         let prefix = key.get_prefix();
         let (mut siblings, mut range) = list_top_siblings(self.table.range, self.top_nodes, prefix);
-        let create_layer = |step: &'a Step| Layer {
-            step,
-            changes: step.find_delta(prefix).list_changes(),
-        };
-        let layers: Vec<_> = self.path.steps().iter().map(create_layer).collect();
-        let mut layers = select_layers(&layers, range);
+        let mut layers = self.list_layers(range);
         let (mut position, mut sibling_parts) = (self.table.find_position(range), Vec::new());
         let own_bucket = loop {
             let mut children = match self.table.divide_position(position) {
@@ -118,35 +178,17 @@ impl<'a> Prover<'a> {
             layers = select_layers(&layers, range);
         };
         let mut locations = vec![own_bucket];
-        for part in sibling_parts.iter().flat_map(|(_, parts)| parts) {
-            if let Part::Bucket(location, _) = part {
-                locations.push(*location);
-            }
-        }
+        locations.extend((sibling_parts.iter()).flat_map(|(_, parts)| iter_locations(parts)));
         let loaded = self.table.load_buckets(&locations, reads)?;
         let mut buckets = loaded
             .subtrees
             .iter()
             .map(|span| &loaded.records[span.records.clone()]);
-        let mut take_bucket = || buckets.next().expect("each location has a subtree");
-        let proof = prove_in_records(
-            key,
-            range.depth,
-            &apply_layers(range, &layers, take_bucket()),
-        );
+        let stored = buckets.next().expect("each location has a subtree");
+        let proof = prove_in_records(key, range.depth, &apply_layers(range, &layers, stored));
         let mut batch = SparseBatch::default();
         for (range, parts) in &sibling_parts {
-            for part in parts {
-                match part {
-                    Part::Stub(stub) => batch.stubs.push(*stub),
-                    Part::Bucket(location, layers) => {
-                        batch
-                            .records
-                            .extend(apply_layers(location.range, layers, take_bucket()));
-                    }
-                }
-            }
-            batch.end_subtree(*range);
+            append_subtree(&mut batch, *range, parts, &mut buckets);
         }
         siblings.extend(
             sibling_parts

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use kiroa_trie::{Store, StoreError};
-use kiroa_types::{Hash, Key, KeyList, StateVersion, Value};
+use kiroa_trie::{RestoreLimits, Store, StoreError};
+use kiroa_types::{Hash, Key, KeyList, StateVersion, SubtreeRoot, Value};
 use proptest::prelude::{ProptestConfig, proptest};
 use proptest::sample::select;
 use rand::{
@@ -23,6 +23,8 @@ pub(crate) struct History {
     pub(crate) versions: BTreeMap<StateVersion, (Records, BTreeSet<StateVersion>)>,
     /// The base of each version that was ever staged, and its encoded write set in each store.
     pub(crate) edges: BTreeMap<StateVersion, (StateVersion, Vec<Bytes>)>,
+    /// The records of each pruned ancestor of the oldest version.
+    pruned: BTreeMap<StateVersion, Records>,
 }
 
 /// Draws distinct keys, and the records of some of them.
@@ -49,6 +51,7 @@ impl History {
             stores,
             versions: [(GENESIS, (genesis, [GENESIS].into()))].into(),
             edges: BTreeMap::new(),
+            pruned: BTreeMap::new(),
         }
     }
 
@@ -93,6 +96,11 @@ impl History {
 
     /// Keeps the descendants of `version` if `is_prune`, and otherwise the other versions.
     fn remove_versions(&mut self, version: StateVersion, is_prune: bool) {
+        for ancestor in (self.versions[&version].1.iter()).filter(|&&it| is_prune && it != version)
+        {
+            let records = self.versions.get(ancestor).map(|it| it.0.clone());
+            self.pruned.extend(records.map(|it| (*ancestor, it)));
+        }
         for store in &self.stores {
             if is_prune {
                 store.prune(version)
@@ -125,6 +133,45 @@ impl History {
                 (keys.iter()).map(|key| records.get(key).map_or(&[][..], Value::as_bytes));
             assert!(values.unwrap().iter().eq(expected));
         }
+    }
+
+    /// Restores a random pruned version from the encoded write sets, and checks it.
+    pub(crate) fn check_restored_version(&mut self) {
+        let Some((&version, records)) = self.pruned.iter().choose(&mut self.rng) else {
+            return;
+        };
+        for (index, store) in self.stores.iter().enumerate() {
+            let read_block = |child| {
+                let (base, write_sets) = &self.edges[&child];
+                Ok::<_, StoreError>(Some((*base, write_sets[index].clone())))
+            };
+            let restore_version = |expected_root, min_height, max_bytes| {
+                let limits = RestoreLimits {
+                    min_height,
+                    max_bytes,
+                };
+                store.restore_version(version, expected_root, limits, read_block)
+            };
+            let (unknown, height) = (SubtreeRoot::UNKNOWN, version.height);
+            assert_eq!(restore_version(unknown, height + 1, u64::MAX), Ok(None));
+            if self.rng.random_ratio(1, 4) {
+                store.trim_restored_versions(RestoreLimits {
+                    min_height: 0,
+                    max_bytes: 0,
+                });
+                assert_eq!(restore_version(unknown, 0, 0), Ok(None));
+                let wrong_root = SubtreeRoot::Internal(Hash([1; 32]));
+                assert!(restore_version(wrong_root, 0, u64::MAX).is_err());
+                assert_eq!(
+                    store.read(version, &[]).err(),
+                    Some(StoreError::UnknownVersion(version))
+                );
+            }
+            restore_version(unknown, height, u64::MAX).unwrap().unwrap();
+            check_records(store, version, records, &self.keys);
+        }
+        let keys = Vec::from_iter(self.keys.choose_multiple(&mut self.rng, 8).copied());
+        check_proofs(&self.stores, version, records, &keys);
     }
 
     pub(crate) fn run_step(&mut self) {
@@ -176,7 +223,10 @@ proptest! {
             .map(|layout| create_store(layout.with_records_per_bucket(records_per_bucket), &records))
             .collect();
         let mut history = History::new(rng, keys, stores, records);
-        (0..40).for_each(|_| history.run_step());
+        for _ in 0..2 {
+            (0..20).for_each(|_| history.run_step());
+            history.check_restored_version();
+        }
     }
 }
 

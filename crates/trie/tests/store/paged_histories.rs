@@ -257,6 +257,9 @@ proptest! {
             merges: BTreeMap::new(),
             bucket_hashes: BTreeMap::new(),
         };
-        (0..80).for_each(|_| history.run_step());
+        for _ in 0..4 {
+            (0..20).for_each(|_| history.run_step());
+            history.history.check_restored_version();
+        }
     }
 }

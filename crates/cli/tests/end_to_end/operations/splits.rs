@@ -9,6 +9,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt};
 
+use kiroa_client::{ApiError, ClientError};
 use kiroa_types::NodeId;
 
 use super::deployment::Deployment;
@@ -199,6 +200,42 @@ async fn feed_receipts_proofs_and_exports_span_two_splits_and_a_restart() {
             .unwrap();
         assert_eq!(result.receipts.as_ref(), Some(&block.receipts));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retained_heights_have_proofs_and_roots_after_a_split_or_the_move_of_a_sole_replica() {
+    let layout = "--coordinators 1 --shards 1 --partitions 1 --replicas 1 \
+                  --set replica.retained_version_count=4";
+    let mut fixture = start_cluster_with_accounts(2000, 12, BLOCKS, layout);
+    tokio::task::block_in_place(|| {
+        fixture.submit_prefix(12);
+        for change in ["move state-0-0", "split"] {
+            fixture.complete_change(change);
+            let create_query = |height: usize| {
+                let root = fixture.vector.expected[height]["state_root"]
+                    .as_str()
+                    .unwrap();
+                fixture.create_command(&format!(
+                    "get config --height {height} --trusted-root {root}"
+                ))
+            };
+            for height in [11, 8] {
+                run_successfully(&mut create_query(height));
+            }
+            assert_refused(&mut create_query(7), "retained");
+        }
+        fixture.assert_export("--height 3 --split --partition 1", 3);
+    });
+    let (client, child) = (fixture.open_client(), name_replica(0, 1000));
+    assert_eq!(client.get_subtree_root(child, 9).await.unwrap().0.height, 9);
+    let result = client.get_subtree_root(child, 7).await;
+    assert!(
+        matches!(
+            result,
+            Err(ClientError::Api(ApiError::NotRetained { height: 7 }))
+        ),
+        "{result:?}"
+    );
 }
 
 #[test]
