@@ -16,6 +16,11 @@ disk whatever the replica does, peers with a state suffice. One of them must als
 fault model one always does. If none does, there is an old disk too, and the partition waits for the operator. The last acknowledged block can lack a
 logged commit, so with both faults that block can still be lost.
 
+**That loss is beyond the fault model.** It needs two faulty disks of three, and has a twin with one that must succeed: the block was logged only on the damaged replica, and never
+acknowledged. `acknowledged_block_beside_an_old_disk_has_the_files_of_an_unacknowledged_one` reproduces both, and finds every file of the three replicas equal. Requiring a peer to hold the last
+*logged* block would stop the twin until an operator acts, and under load some replica is usually one block ahead. A shard, coordinator or client that knows the commit still
+prevents the election, and the block stays in the quarantine.
+
 **Rejected.** Verified peers in every case: one flipped bit in a log and a power loss would stop a partition of three until an operator acts. Comparing
 heights: it needs a new message, and says nothing about the lineage. Exiting after 10 s with damage too: the peers' loads can take minutes.
 

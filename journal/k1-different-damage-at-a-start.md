@@ -20,7 +20,10 @@ stripe never becomes resident.
 `start_repairs_a_segment_with_an_unreadable_sector_beside_unverified_peers`, `p1_start_keeps_its_files_if_a_peers_records_do_not_give_its_root`.
 Three tests of the quarantine now damage the log, because a damaged segment is repaired.
 
-**What remains.** A damaged log, manifest or recent header is not repaired at a start, and neither are more than 64 segments. Nor is a range whose only intact copy is outside both
+**Second fix.** At most 64 segments were repaired, because all copies were in memory until the last had arrived. They are now written in batches of 64, and the last batch opens the
+directory. Beside verified peers, more than one batch is still left to a transfer, which is cheaper. Test: `starting_replicas_repair_each_other_whatever_the_number_of_damaged_segments`.
+
+**What remains.** A damaged log, manifest or recent header is not repaired at a start. Nor is a range whose only intact copy is outside both
 versions. If that holds for a majority, the replicas keep their files and wait, and the operator needs `kiroa recover` or a backup.
 
 **Cost.** After a failed load, the replica reads the log again and every segment file. A repair that no peer supplies delays the transfer by up to 5 s.

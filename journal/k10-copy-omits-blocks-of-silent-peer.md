@@ -12,8 +12,11 @@ retains each block whose header equals its own in a file, like a restored one. T
 **Rejected.** Listing the gap in `salvage` as lost blocks, which would survive a restart. Usually no peer has those blocks, so most transfers beside a stopped peer would raise the damage alert, and
 other transfers and exports would take them for retained. Deriving the gap at each start: with retention by time or size, a replica cannot tell omitted blocks from those that it has expired, and would fetch those again.
 
-**What remains.** The gap is only in memory, so a restart before the silent peer answers forgets it. That needs a new stored form. Only the last 16,384 blocks of a gap are fetched, because each becomes a file.
+**Second fix.** The gap was only in memory, so a restart forgot it, and only its last 16,384 blocks were fetched, because each became a file. The receiver now writes every skipped range
+to `salvage`, apart from the lost blocks, and the range stays there until each peer has answered for it. That replaced the transfer's own list of incomplete polls. A child of a split also
+asks its parents. The blocks of one answer share a file.
 
-**Tests.** `replaced_replica_fetches_the_blocks_of_a_silent_peer_once_it_answers`. `replaced_replica_fetches_the_blocks_of_a_silent_peer_after_a_restart` is expected to fail.
+**Tests.** `replaced_replica_fetches_the_blocks_of_a_silent_peer_once_it_answers`, `replaced_replica_fetches_the_blocks_of_a_silent_peer_after_a_restart` and
+`replaced_replica_stores_any_number_of_omitted_blocks_in_few_files`.
 
-**Cost.** One small request a second to a silent peer.
+**Cost.** One small request a second to a silent peer, and one to each peer after a transfer that has skipped blocks. `salvage` has version 2, and is rewritten for each answer.

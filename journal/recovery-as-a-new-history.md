@@ -68,9 +68,7 @@ accepts an objection that appears later, since that answer preceded all evidence
 
 ## What stays
 
-A replica never undoes a commit. If one partition's survivor lacks a block whose header another partition has logged,
-the recovery refuses, and the operator exports and restores. Undoing in place would need the export's reversal of
-write sets inside the storage engine, for a case that the export already covers.
+A replica undoes a commit only [with the operator's consent](k24-recover-undoes-commits.md), and only together with the move to the new history.
 
 Until `kiroa cluster wait` has raised a lowered `min_tolerance`, a copy of the first record can elect alone, as after a
 change from one replica to three.

@@ -36,10 +36,6 @@ FIXED_SLOW_SCRIPTS = [
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
 OTHER_SCRIPTS = [
-    "membership/recover_hangs_while_peers_refuse",
-    "membership/recover_refuses_partition_with_older_survivor",
-    "membership/split_with_lagging_children_never_ends",
-    "membership/up_never_restarts_emptied_parent",
     "storage/transfer_on_slow_link_repeats_its_pieces",
 ]
 

@@ -113,8 +113,8 @@ pub(crate) struct Commits {
     /// Set once a replica has committed another block than this coordinator. That replica's disk
     /// keeps the evidence, so nothing commits until this process restarts.
     history_conflict: Option<ApiError>,
-    /// Whether a split holds the watermark.
-    is_paused: bool,
+    /// The height above which a split holds the commits.
+    max_height: u64,
     block_count: u64,
     transaction_count: u64,
 }
@@ -127,7 +127,7 @@ impl Commits {
             receipt_requests: ReceiptRequests::default(),
             divergence: DivergenceState::default(),
             history_conflict: None,
-            is_paused: false,
+            max_height: u64::MAX,
             block_count: 0,
             transaction_count: 0,
         }
@@ -169,8 +169,8 @@ impl Commits {
         self.receipt_requests.take_due_request(now)
     }
 
-    pub(crate) fn set_paused(&mut self, is_paused: bool) {
-        self.is_paused = is_paused;
+    pub(crate) fn set_max_height(&mut self, max_height: u64) {
+        self.max_height = max_height;
     }
 
     /// Forgets the partitions' roots, because another layout has replaced them.
@@ -293,7 +293,7 @@ impl Commits {
         epoch: u64,
         session: SessionId,
     ) -> bool {
-        if self.is_paused
+        if session.height > self.max_height
             || !replicas
                 .iter_partitions()
                 .all(Partition::is_record_applicable)

@@ -4,6 +4,9 @@
 //! block. Once all have caught up, it pauses commits and issues one more pending record, which
 //! needs the last committed block. When every child has synced that record, the children are a
 //! complete cluster at that block, and the parents can be sealed.
+//!
+//! Children that do not gain on the load get a throttle: blocks then commit at half the rate at
+//! which they fetched them in the previous measurement, until the pause is as short as it can be.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,6 +18,11 @@ use crate::{
     replicas::{Partition, Replica, Replicas, get_durable_height},
     timing::TIMING,
 };
+
+/// A throttled measurement, or the pause after it, ends at this multiple of the expected lag.
+const MAX_LAG_GROWTH: u32 = 3;
+/// Bound on the round trips in which a responsive child gets a heartbeat, a block and its record.
+const MAX_LINK_LAG: Duration = TIMING.response_timeout.saturating_mul(4);
 
 /// The state of an active leader, as a step of the split needs it.
 pub(crate) struct SplitContext<'a> {
@@ -31,7 +39,12 @@ enum Step {
     /// The next measurement begins after this time, once every child is verified.
     Idle { until: Timestamp },
     /// The time since `since` that the children need to reach `height` predicts the pause.
-    Measuring { since: Timestamp, height: u64 },
+    /// The last of them then lacked `block_count` blocks.
+    Measuring {
+        since: Timestamp,
+        height: u64,
+        block_count: u64,
+    },
     /// No block commits until the seal or `deadline`.
     Paused { deadline: Timestamp },
 }
@@ -43,6 +56,8 @@ pub(crate) struct Split {
     backoff: Backoff,
     /// The result of the previous measurement.
     previous_lag: Duration,
+    /// While commits are throttled, the time for one block in the previous measurement.
+    block_time: Option<Duration>,
     /// The revision of each shard's `cluster.toml`.
     shard_revisions: BTreeMap<u16, u64>,
 }
@@ -56,6 +71,7 @@ impl Split {
             },
             backoff: Backoff::default(),
             previous_lag: Duration::MAX,
+            block_time: None,
             shard_revisions: BTreeMap::new(),
         }
     }
@@ -74,14 +90,21 @@ impl Split {
         self.children
     }
 
-    pub(crate) fn is_paused(&self) -> bool {
-        matches!(self.step, Step::Paused { .. })
+    /// Returns the highest height that may commit at `now`.
+    pub(crate) fn get_max_height(&self, now: Timestamp) -> u64 {
+        match (self.step, self.block_time) {
+            (Step::Paused { .. }, _) => 0,
+            (Step::Measuring { since, height, .. }, Some(block_time)) => {
+                height.saturating_add((now - since).div_duration_f64(2 * block_time) as u64)
+            }
+            _ => u64::MAX,
+        }
     }
 
     /// Ends a pause or a measurement, and begins no other before `until`.
     pub(crate) fn postpone_seal(&mut self, until: Timestamp) {
         self.step = Step::Idle { until };
-        self.previous_lag = Duration::MAX;
+        (self.previous_lag, self.block_time) = (Duration::MAX, None);
     }
 
     pub(crate) fn record_shard_revision(&mut self, shard: u16, config_revision: u64) {
@@ -105,7 +128,7 @@ impl Split {
 
     /// Takes the next step, and returns the children's origin once the parents may be sealed.
     pub(crate) fn advance(&mut self, context: &mut SplitContext<'_>) -> Option<RecordPosition> {
-        let (now, height) = (context.now, context.committed.version.height);
+        let now = context.now;
         let record = self.children.get_first_partition().record();
         if (record.epoch, record.config_revision)
             != (context.epoch, self.children.config_revision())
@@ -118,13 +141,25 @@ impl Split {
             self.postpone_seal(now + TIMING.heartbeat_interval);
         }
         match self.step {
-            Step::Idle { until } if now >= until => {
-                self.step = Step::Measuring { since: now, height }
+            Step::Idle { until } if now >= until => self.start_measurement(context),
+            Step::Measuring {
+                since,
+                height,
+                block_count,
+            } if self.holds_for_all(context, |status| get_durable_height(status) >= height) => {
+                self.finish_measurement(now - since, block_count, context)
             }
-            Step::Measuring { since, height }
-                if self.holds_for_all(context, |status| get_durable_height(status) >= height) =>
+            // A child that has stopped advancing must not hold the commits.
+            Step::Measuring {
+                since, block_count, ..
+            } if self.block_time.is_some_and(|block_time| {
+                let expected_lag = block_time
+                    .mul_f64(block_count as f64)
+                    .max(self.previous_lag);
+                now - since > expected_lag * MAX_LAG_GROWTH
+            }) =>
             {
-                self.finish_measurement(now - since, context)
+                self.postpone_seal(now)
             }
             Step::Paused { deadline } => return self.poll_origin(deadline, context),
             Step::Idle { .. } | Step::Measuring { .. } => {}
@@ -172,20 +207,56 @@ impl Split {
             .compute_delay(TIMING.max_voter_lag, TIMING.response_timeout)
     }
 
-    /// Pauses commits if the children's `lag` permits, or else measures it again.
-    fn finish_measurement(&mut self, lag: Duration, context: &mut SplitContext<'_>) {
-        if lag <= self.get_max_pause() {
-            let deadline = context.now + self.get_max_pause();
-            tracing::info!(committed = %context.committed.version, "pausing commits for the split");
-            self.issue_records(context);
-            self.step = Step::Paused { deadline };
-            return;
+    fn start_measurement(&mut self, context: &SplitContext<'_>) {
+        let height = context.committed.version.height;
+        let heights = self.children.iter_members().filter_map(Replica::status);
+        let lowest_height = heights.map(get_durable_height).min().unwrap_or(height);
+        self.step = Step::Measuring {
+            since: context.now,
+            height,
+            block_count: height.saturating_sub(lowest_height),
+        };
+    }
+
+    /// Pauses commits if the `lag` in which the children have fetched `block_count` blocks permits, or
+    /// else measures it again.
+    fn finish_measurement(
+        &mut self,
+        lag: Duration,
+        block_count: u64,
+        context: &mut SplitContext<'_>,
+    ) {
+        let previous_lag = std::mem::replace(&mut self.previous_lag, lag);
+        // A lag that half the load does not shorten is that of the children's links or of one block.
+        let is_lag_minimal = self.block_time.is_some()
+            && (block_count <= 1 || (lag <= MAX_LINK_LAG && lag > previous_lag * 3 / 4));
+        if is_lag_minimal {
+            return self.pause_commits(lag * MAX_LAG_GROWTH, context);
         }
-        // Children that still gain on the load will need no longer pause.
-        if lag >= std::mem::replace(&mut self.previous_lag, lag) {
+        if lag <= self.get_max_pause() {
+            return self.pause_commits(self.get_max_pause(), context);
+        }
+        // Children that still gain on the load will need neither a longer pause nor a throttle.
+        if self.block_time.is_some() || (lag >= previous_lag && lag > TIMING.response_timeout) {
+            tracing::warn!(
+                ?lag,
+                block_count,
+                "throttling commits until the new partitions have caught up"
+            );
+            self.block_time = Some(lag.div_f64(block_count.max(1) as f64));
+            return self.start_measurement(context);
+        }
+        if lag >= previous_lag {
             self.backoff.advance();
         }
         self.step = Step::Idle { until: context.now };
+    }
+
+    fn pause_commits(&mut self, timeout: Duration, context: &mut SplitContext<'_>) {
+        tracing::info!(committed = %context.committed.version, "pausing commits for the split");
+        self.issue_records(context);
+        let deadline = context.now + timeout.max(self.get_max_pause());
+        self.step = Step::Paused { deadline };
     }
 
     /// Returns the position of the records once every child has synced its own, with the state of the

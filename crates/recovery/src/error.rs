@@ -85,11 +85,12 @@ pub enum PlanError {
         /// A height at which they differ.
         height: u64,
     },
-    /// A replica would have to undo committed blocks, which only an export can do.
+    /// A replica would have to undo committed blocks, and cannot.
     #[error(
         "{node} has committed height {committed_height}, but partition {partition} ends at height \
-         {height}; start its replicas that have later blocks, or give those blocks up with `kiroa \
-         snapshot export --accept-data-loss` and restore that snapshot"
+         {height}, and {node} cannot undo the blocks in between; start the partition's replicas that \
+         have later blocks, or pass --exclude {node}, or give those blocks up with `kiroa snapshot \
+         export --accept-data-loss` and restore that snapshot"
     )]
     StalePartition {
         /// The partition with the shortest log.

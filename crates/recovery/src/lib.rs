@@ -18,7 +18,7 @@ pub use cluster::{
 };
 pub use error::{Objection, PlanError};
 pub use export_plan::{ExportPlan, plan_export};
-pub use plan::{Consent, PartitionPlan, Plan, plan_recovery};
+pub use plan::{Consent, PartitionPlan, Plan, find_rollback_height, plan_recovery};
 pub use progress::{BlockedCopy, CopyProgress, StalledCopy, find_blocked_copy, is_installed};
 pub use selection::get_durable_height;
 pub use survey::{KnownVersion, Survey};

@@ -30,6 +30,8 @@ pub struct Plan {
     /// The later versions. An installation must not commit them: another partition may have a single
     /// copy, and after its loss no repetition could take that commit back.
     adopted: Vec<(StateVersion, BuildId)>,
+    /// The watermark of each replica that must undo commits.
+    undone_heights: BTreeMap<NodeId, u64>,
 }
 
 /// The objections that an operator has accepted.
@@ -65,6 +67,13 @@ struct Voter {
 /// `tolerance` is the target in `cluster.toml`.
 pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError> {
     let other_histories = survey.check_other_histories()?;
+    let mut undone_heights = BTreeMap::from_iter(
+        survey
+            .iter_watermarks()
+            .map(|(node, it)| (node, it.version.height)),
+    );
+    undone_heights.retain(|node, _| survey.rollback_headers.contains_key(node));
+    let survey = &survey.apply_rollbacks();
     let selection = Selection::new(survey)?;
     let committed = selection.committed;
     check_watermarks(survey, &selection)?;
@@ -99,11 +108,18 @@ pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError>
         partitions,
         objections,
         headers,
+        undone_heights,
         adopted: Vec::from_iter(computed_headers.map(|&(it, build)| (it.version, build))),
     })
 }
 
-/// An installation truncates only uncommitted blocks.
+/// Returns the last committed height that every partition of `survey` has. A replica whose watermark
+/// is above it must undo commits.
+pub fn find_rollback_height(survey: &Survey) -> Option<u64> {
+    Some(Selection::new(survey).ok()?.committed.version.height)
+}
+
+/// Fails if a replica has commits above the selection that it cannot undo.
 fn check_watermarks(survey: &Survey, selection: &Selection<'_>) -> Result<(), PlanError> {
     let header = selection.get_header();
     match survey.find_highest_watermark() {
@@ -227,6 +243,7 @@ impl Plan {
         for (partition, plan) in (0..).zip(&self.partitions) {
             assert!(plan.record.set.is_valid(), "{:?}", plan.record);
             for (&replica, voter) in &plan.voters {
+                let node = NodeId::State { partition, replica };
                 let installation = Installation {
                     incarnation: voter.incarnation,
                     history_id,
@@ -235,7 +252,10 @@ impl Plan {
                     headers: self.headers.clone(),
                     record: plan.record.clone(),
                     sources: plan.sources.clone(),
-                    shared_height: voter.shared_height,
+                    shared_height: *self
+                        .undone_heights
+                        .get(&node)
+                        .unwrap_or(&voter.shared_height),
                     interim_record: voter.log_epoch.map(|log_epoch| MembershipRecord {
                         sequence: log_epoch.min(plan.record.sequence),
                         required_height: voter.shared_height,
@@ -243,7 +263,7 @@ impl Plan {
                     }),
                 };
                 let stage = usize::from(!plan.sources.contains(&replica));
-                stages[stage].push((NodeId::State { partition, replica }, installation));
+                stages[stage].push((node, installation));
             }
         }
         stages

@@ -143,7 +143,8 @@ impl<'a> Selection<'a> {
             is_next_block_disputed: false,
             best_logs,
         };
-        if selection.committed == watermark {
+        // A later block that every partition has is a rival of an undone one.
+        if selection.committed == watermark && survey.rollback_headers.is_empty() {
             while let Some(computed) = selection.compute_next_header() {
                 selection.computed_headers.push(computed);
             }

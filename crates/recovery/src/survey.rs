@@ -46,12 +46,15 @@ pub struct Survey {
     /// Those of them that have installed the surveyed history, but still have the `cluster.toml` of
     /// its parent.
     pub outdated_nodes: BTreeSet<NodeId>,
-    /// The versions that nodes have heard of, apart from the replicas' watermarks.
+    /// The versions that nodes have heard of, apart from the watermarks of the surveyed layout.
     pub known_versions: Vec<KnownVersion>,
     /// The nodes that neither answer nor refuse connections.
     pub silent_nodes: Vec<NodeId>,
     /// By height, the headers that [`Self::list_missing_heights`] asks for.
     pub older_headers: BTreeMap<u64, Header>,
+    /// For each replica that [must undo commits](crate::find_rollback_height) and can, its header at
+    /// that height.
+    pub rollback_headers: BTreeMap<NodeId, CommittedHeader>,
     /// During a split, the answers of the layout that is not surveyed.
     other_layout: Option<Box<Survey>>,
     /// The replicas of the children that have not answered, if the parents are surveyed.
@@ -75,6 +78,7 @@ impl Survey {
             known_versions: Vec::new(),
             silent_nodes: Vec::new(),
             older_headers: BTreeMap::new(),
+            rollback_headers: BTreeMap::new(),
             other_layout: None,
             absent_children: Vec::new(),
         }
@@ -111,6 +115,9 @@ impl Survey {
         };
         survey.other_histories.append(&mut other.other_histories);
         survey.outdated_nodes.append(&mut other.outdated_nodes);
+        let watermarks = other.iter_watermarks();
+        (survey.known_versions)
+            .extend(watermarks.map(|(node, it)| KnownVersion::new(node, it.version)));
         survey.other_layout = Some(other.into());
         survey
     }
@@ -198,6 +205,22 @@ impl Survey {
             (evidence.headers, evidence.blocks) = (vec![committed], Vec::new());
             self.add_evidence(node, evidence);
         }
+    }
+
+    /// Returns the survey as it will be after the rollbacks. The undone versions stay known.
+    pub(crate) fn apply_rollbacks(&self) -> Self {
+        let mut survey = self.clone();
+        let highest =
+            (self.find_highest_watermark()).and_then(|(node, _)| self.find_evidence(node));
+        let headers = highest.into_iter().flat_map(|it| &it.headers);
+        (survey.older_headers).extend(headers.map(|it| (it.get_height(), it.header)));
+        for (node, watermark) in self.iter_watermarks() {
+            if let Some(&committed) = self.rollback_headers.get(&node) {
+                (survey.known_versions).push(KnownVersion::new(node, watermark.version));
+                survey.truncate_evidence(node, committed);
+            }
+        }
+        survey
     }
 
     /// Returns the surveyed history.

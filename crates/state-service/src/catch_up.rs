@@ -10,7 +10,7 @@ mod read_ahead;
 mod serve;
 mod transfer;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use kiroa_protocol::{Backlogs, Message, Metrics, RulesFence, Timestamp, VotingStatus, are_peers};
 use kiroa_storage::{
@@ -45,7 +45,7 @@ kiroa_protocol::define_counters! {
     Counters;
     request_count => "catch_up_requests": "Requests sent to other replicas.",
     record_count => "catch_up_records": "Log records received from other replicas.",
-    byte_count => "catch_up_bytes": "Bytes of replies received from other replicas.",
+    byte_count => "catch_up_bytes": "Bytes of the replies of other replicas that had new records or state.",
     snapshot_count => "catch_up_snapshots": "Snapshots received in full.",
     served_count => "catch_up_served_requests": "Requests of other replicas that were served.",
 }
@@ -225,17 +225,15 @@ impl CatchUp {
     }
 
     /// Begins again for a replica that has loaded a state.
-    pub(crate) fn start_loaded(&mut self, has_replacement: bool) {
+    pub(crate) fn start_loaded(&mut self, has_replacement: bool, omitted_heights: Vec<Range<u64>>) {
         self.peers.reset_progress();
-        for heights in self.transfer.omitted_heights() {
-            self.omitted_blocks.add_gap(heights, &self.repair_peers);
-        }
+        self.omitted_blocks.set_gaps(omitted_heights);
         self.transfer = Transfer::for_loaded_state(has_replacement);
     }
 
     /// Begins again for a replica whose disk has no state.
     pub(crate) fn start_empty(&mut self, receiver: Box<TransferReceiver>) {
-        self.start_loaded(false);
+        self.start_loaded(false, Vec::new());
         self.transfer.set_receiver(receiver, true);
     }
 
@@ -324,9 +322,11 @@ impl CatchUp {
                     return Ok(false);
                 }
                 if let Some(request) = self.peers.finish_early_request(peer, id) {
-                    self.counters.byte_count += bytes.len() as u64;
                     match reply {
-                        Ok(Reply::Piece(piece)) => self.transfer.insert_early_piece(request, piece),
+                        Ok(Reply::Piece(piece)) => {
+                            self.counters.byte_count += bytes.len() as u64;
+                            self.transfer.insert_early_piece(request, piece)
+                        }
                         _ => self.peers.pause_early_requests(now, peer),
                     }
                     return Ok(true);
@@ -341,7 +341,13 @@ impl CatchUp {
                 if let Some(target) = self.peers.accept_reply(now, peer, id, is_useful) {
                     self.peers
                         .set_empty(peer, matches!(reply, Err(Refusal::Empty)));
-                    self.counters.byte_count += bytes.len() as u64;
+                    // `kiroa recover` takes this counter for the progress of a copy.
+                    let has_data = match &reply {
+                        Ok(Reply::Piece(piece)) => !piece.is_empty(),
+                        Ok(Reply::Records(_)) => is_useful(None),
+                        Err(_) => false,
+                    };
+                    self.counters.byte_count += u64::from(has_data) * bytes.len() as u64;
                     self.accept_reply(now, peer, target, reply, state)?;
                 } else if id == self.repair_id {
                     self.accept_repair(peer, slot, reply);
@@ -674,6 +680,18 @@ impl CatchUp {
         }
     }
 
+    fn fetch_omitted_blocks(&mut self, deadlines: &mut Deadlines, state: &LoadedState) {
+        let peers = self.repair_peers.iter().chain(&self.parent_peers).copied();
+        if self.omitted_blocks.poll_completion(peers.clone()) {
+            let storage = state.storage().clone();
+            let store = move || CatchUpEvent::OmittedBlocksStored(storage.clear_omitted_heights());
+            self.actions.push(CatchUpAction::Run(Box::new(store)));
+        }
+        for (peer, request) in self.omitted_blocks.poll_requests(deadlines, peers) {
+            self.send_repair_request(peer, request, state.chain().get_watermark());
+        }
+    }
+
     /// Requests the records up to `missing`, or else the headers up to the leader's watermark, or a
     /// replacement if no peer has them. Returns the receiver of a replacement that must be installed.
     pub(crate) fn advance_loaded(
@@ -687,9 +705,7 @@ impl CatchUp {
         // The old state's log keeps the promise until the replacement is installed.
         let job = self.transfer.poll_write(0);
         self.run_transfer_job(job);
-        for (peer, request) in (self.omitted_blocks).poll_requests(deadlines, &self.repair_peers) {
-            self.send_repair_request(peer, request, state.chain().get_watermark());
-        }
+        self.fetch_omitted_blocks(deadlines, state);
         let leader = epochs.leader()?;
         let header_height = state.chain().get_header_height();
         let needs_replacement = state.needs_replacement()

@@ -13,7 +13,7 @@ use kiroa_protocol::Timestamp;
 use kiroa_storage::StorageError;
 use kiroa_types::GenesisSource;
 
-pub(crate) use self::startup_repair::StartupRepair;
+pub(crate) use self::startup_repair::{RepairBatch, StartupRepair};
 use crate::{
     deadlines::Deadlines,
     error::{ReplicaError, Result},

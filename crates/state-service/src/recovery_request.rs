@@ -30,7 +30,8 @@ pub struct Installation {
     pub incarnation: u64,
     /// A child of the configured history id.
     pub history_id: HistoryId,
-    /// The highest version that any replica has committed. It is not below this one's watermark.
+    /// The highest committed version that every partition has. It is below this replica's watermark only
+    /// if `shared_height` permits that.
     pub target: CommittedHeader,
     /// The later versions with which the history starts, each with a build that produced it in every
     /// partition. The replica only logs them, and the first election commits them.
@@ -43,6 +44,7 @@ pub struct Installation {
     /// Indexes of the replicas whose logs hold them. They are installed before the others.
     pub sources: BTreeSet<u16>,
     /// The height up to which this replica's log already has those versions and their outcomes.
+    /// If it is above [`Self::get_start`], the operator has given up the replica's commits up to it.
     pub shared_height: u64,
     /// The record of a replica outside `sources` while it copies. It keeps the rank of that replica's
     /// log, in case the sources are lost. It precedes `record` in its sequence or required height.

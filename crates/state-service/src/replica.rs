@@ -521,7 +521,8 @@ impl Replica {
             Loaded::State(recovered, headers) => {
                 let epoch = recovered.promised_epoch;
                 self.set_stored_history_id(recovered.history_id);
-                self.catch_up.start_loaded(recovered.has_replacement);
+                let omitted_heights = recovered.storage.list_omitted_heights();
+                (self.catch_up).start_loaded(recovered.has_replacement, omitted_heights);
                 self.coordinators.forget_stagings();
                 // The state must not vote before it is compared with the roots of a heartbeat.
                 self.epochs.forget_admission();

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use kiroa_protocol::{Metrics, VotingStatus};
-use kiroa_storage::{
-    CommittedHeader, DamagedDirectory, LogEntry, RangeCopy, Recovered, TransferReceiver,
-};
+use kiroa_storage::{CommittedHeader, DamagedDirectory, LogEntry, Recovered, TransferReceiver};
 use kiroa_types::{GenesisSource, HistoryId, MembershipRecord, StateVersion};
 
 use crate::{
@@ -13,7 +11,7 @@ use crate::{
     error::Result,
     memory_pool::MemoryPool,
     options::ReplicaOptions,
-    read_failure::{ReadFailure, Redundancy, StartupRepair},
+    read_failure::{ReadFailure, Redundancy, RepairBatch, StartupRepair},
     scrubber::DAMAGED_FILES_HELP,
     startup::{Loaded, Loader, ReplicaDisk},
     state::LoadedState,
@@ -200,15 +198,14 @@ impl StateSlot {
         Some(move || loader.inspect_directory())
     }
 
-    /// Returns the job that repeats the load of `failure` with the peers' `copies`.
+    /// Returns the job that repairs `batch`, and after the last one repeats the load of `failure`.
     pub(crate) fn repair_directory(
         &self,
         failure: ReadFailure,
-        directory: Arc<DamagedDirectory>,
-        copies: Vec<RangeCopy>,
+        batch: RepairBatch,
     ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
         let loader = self.loader.clone();
-        move || loader.repair_directory(failure, &directory, &copies)
+        move || loader.repair_directory(failure, &batch)
     }
 
     /// Returns the job that frees the memory of the state and installs the one of `receiver`. The
@@ -256,6 +253,24 @@ impl StateSlot {
                 .storage()
                 .install_history(history_id, &entries, record)?;
             reload_state(state, &loader)
+        }
+    }
+
+    /// As [`Self::begin_installation`], for a history that starts at `version`, below the watermark.
+    pub(crate) fn begin_rollback(
+        &mut self,
+        history_id: HistoryId,
+        version: kiroa_types::StateVersion,
+        record: Option<MembershipRecord>,
+    ) -> impl FnOnce() -> Result<Loaded> + Send + use<> {
+        let (state, loader) = (self.take_state(), self.loader.clone());
+        // The new history gives up whatever this process has acknowledged above `version`.
+        self.replaced_height = self.replaced_height.min(version.height);
+        move || {
+            let storage = state.storage().clone();
+            let receiver = storage.prepare_rollback(state.chain().store(), version, history_id)?;
+            drop(state);
+            Ok(loader.convert_recovered(storage.install_rollback(receiver, record)?)?)
         }
     }
 

@@ -7,14 +7,14 @@ use std::sync::{
 
 use kiroa_protocol::RECENT_HEADER_COUNT;
 use kiroa_storage::{
-    CommittedHeader, DamagedDirectory, Disk, Identity, Opened, RangeCopy, Recovered, ReplicaConfig,
-    Storage, StorageError, TransferReceiver,
+    CommittedHeader, DamagedDirectory, Disk, Identity, Opened, Recovered, ReplicaConfig, Storage,
+    StorageError, TransferReceiver,
 };
 use kiroa_types::{GenesisSource, HistoryId, Rules};
 
 use crate::{
     error::{ReplicaError, Result},
-    read_failure::{ReadFailure, Redundancy},
+    read_failure::{ReadFailure, Redundancy, RepairBatch},
 };
 
 // A start that is refused for a damaged header changes no file, because recovery has checked it.
@@ -117,11 +117,13 @@ impl Loader {
         )?)
     }
 
+    pub(crate) fn convert_recovered(&self, recovered: Recovered) -> Result<Loaded, StorageError> {
+        Loaded::from_recovered(recovered, self.config.identity.base.version.height)
+    }
+
     fn convert_opened(&self, opened: Opened) -> Result<Loaded, StorageError> {
         match opened {
-            Opened::Recovered(recovered) => {
-                Loaded::from_recovered(*recovered, self.config.identity.base.version.height)
-            }
+            Opened::Recovered(recovered) => self.convert_recovered(*recovered),
             Opened::Empty(receiver) => Ok(Loaded::Empty(receiver)),
         }
     }
@@ -186,21 +188,24 @@ impl Loader {
         DamagedDirectory::inspect_files(self.disk.clone(), &self.config, &self.options)
     }
 
-    /// Opens `directory` with the peers' `copies` of its lost ranges. If that fails, `failure` persists.
+    /// Repairs `batch`. Unless that opens the directory, `failure` persists.
     pub(crate) fn repair_directory(
         &self,
         failure: ReadFailure,
-        directory: &DamagedDirectory,
-        copies: &[RangeCopy],
+        batch: &RepairBatch,
     ) -> Result<Loaded> {
-        let result = directory.open_repaired(copies);
+        let result = batch.directory.repair_batch(batch.index, &batch.copies);
+        let Some(result) = result.transpose() else {
+            return Ok(Loaded::Unreadable(failure));
+        };
         match result.and_then(|opened| self.convert_opened(opened)) {
             Err(error) if error.is_unreadable() => {
                 tracing::error!(%error, "the repair of the damaged segments has failed");
                 Ok(Loaded::Unreadable(failure))
             }
             result => {
-                let (loaded, range_count) = (result?, copies.len());
+                let range_count: usize = batch.directory.lost_ranges().iter().map(Vec::len).sum();
+                let loaded = result?;
                 tracing::warn!(
                     range_count,
                     "repaired the damaged segments; check the device"
@@ -223,10 +228,7 @@ impl Loader {
                 tracing::warn!(%error, "keeping the old state and restarting the snapshot transfer");
                 self.load_directory(None, Redundancy::None)
             }
-            result => Ok(Loaded::from_recovered(
-                result?,
-                self.config.identity.base.version.height,
-            )?),
+            result => Ok(self.convert_recovered(result?)?),
         }
     }
 }

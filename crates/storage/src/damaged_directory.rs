@@ -7,10 +7,11 @@ use std::{ops::Range, sync::Arc};
 
 use kiroa_trie::{EncodedSegment, SegmentRange, encode_segments};
 use kiroa_types::{HistoryId, StateVersion};
+use parking_lot::Mutex;
 
 use crate::{
     BlockRecord, Disk, Opened, Options, RangeCopy, ReplicaConfig, StorageError, TransferPiece,
-    checkpoint::SegmentEntry,
+    checkpoint::{Checkpoint, SegmentEntry},
     error::Result,
     headers::HeaderFile,
     log::{self, LogIndex, find_last_commit, scan_log},
@@ -22,9 +23,8 @@ use crate::{
     storage::Context,
 };
 
-/// The peers' records are in memory until all have arrived, and each request may cost a peer a replay of
-/// its log. More damage is left to a transfer.
-const MAX_DAMAGED_SEGMENTS: usize = 64;
+/// The peers' records are in memory until all those of a batch have arrived.
+const SEGMENTS_PER_BATCH: usize = 64;
 
 /// A range whose records must come from a peer.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +43,7 @@ struct LoggedState {
 }
 
 /// What can be read of a directory that [`open`](crate::open) has refused. Only
-/// [`Self::open_repaired`] writes to it.
+/// [`Self::repair_batch`] writes to it.
 pub struct DamagedDirectory {
     context: Context,
     config: ReplicaConfig,
@@ -51,7 +51,10 @@ pub struct DamagedDirectory {
     state: Option<LoggedState>,
     /// Empty unless replacing these may make the directory open.
     damaged_segments: Vec<SegmentEntry>,
-    lost_ranges: Vec<LostRange>,
+    /// For each batch of `damaged_segments`.
+    lost_ranges: Vec<Vec<LostRange>>,
+    /// The manifest's checkpoint, with the new files of the repaired batches.
+    repaired_checkpoint: Mutex<Checkpoint>,
 }
 
 impl LoggedState {
@@ -99,21 +102,17 @@ impl DamagedDirectory {
         let committed = (state.as_ref()).map(|it| it.index.get_committed().header.version);
         if let Some((state, committed)) = state.as_ref().zip(committed) {
             let entries = state.manifest.checkpoint.segments.iter();
-            let entries = entries.filter(|entry| entry.read_segment(directory).is_err());
-            damaged_segments.extend(entries.take(MAX_DAMAGED_SEGMENTS + 1));
-            if damaged_segments.len() > MAX_DAMAGED_SEGMENTS {
-                damaged_segments.clear();
-            }
-            for entry in &damaged_segments {
+            damaged_segments.extend(entries.filter(|entry| entry.read_segment(directory).is_err()));
+            let list_ranges = |entry: &SegmentEntry| {
                 let stored = state.find_version(&context, entry.height);
                 let versions = [committed, stored.unwrap_or(committed)];
                 let ranges = entry.read_intact_records(directory).damaged_ranges;
-                lost_ranges.extend(
-                    ranges
-                        .into_iter()
-                        .map(|range| LostRange { range, versions }),
-                );
-            }
+                ranges
+                    .into_iter()
+                    .map(move |range| LostRange { range, versions })
+            };
+            let batches = damaged_segments.chunks(SEGMENTS_PER_BATCH);
+            lost_ranges.extend(batches.map(|batch| batch.iter().flat_map(list_ranges).collect()));
         }
         Self {
             last_commit: committed.or_else(|| find_last_commit(directory)),
@@ -122,6 +121,7 @@ impl DamagedDirectory {
             state,
             damaged_segments,
             lost_ranges,
+            repaired_checkpoint: Mutex::default(),
         }
     }
 
@@ -135,9 +135,9 @@ impl DamagedDirectory {
         self.state.as_ref()?.index.history_id
     }
 
-    /// Returns the ranges that [`Self::open_repaired`] needs; `None` if no repair is possible.
-    pub fn list_lost_ranges(&self) -> Option<&[LostRange]> {
-        (!self.damaged_segments.is_empty()).then_some(&self.lost_ranges)
+    /// Returns the ranges that [`Self::repair_batch`] needs for each batch; none if no repair is possible.
+    pub fn lost_ranges(&self) -> &[Vec<LostRange>] {
+        &self.lost_ranges
     }
 
     /// Answers a peer's [`TransferRequest::Range`](crate::TransferRequest::Range), whatever its values.
@@ -159,25 +159,44 @@ impl DamagedDirectory {
         }
     }
 
-    /// Opens the directory with the peers' `copies` of the [lost ranges](Self::list_lost_ranges). The new
-    /// segment files replace the damaged ones only if the state has the root of its last commit.
-    pub fn open_repaired(&self, copies: &[RangeCopy]) -> Result<Opened> {
+    /// Writes the segments of one batch from the peers' `copies` of its [lost ranges](Self::lost_ranges).
+    /// The batches are repaired in order, and the last one opens the directory. The new files replace the
+    /// damaged ones only if the state then has the root of its last commit.
+    pub fn repair_batch(&self, batch_index: usize, copies: &[RangeCopy]) -> Result<Option<Opened>> {
         let (context, directory) = (&self.context, &self.context.directory);
-        let stored = Manifest::read_from(directory)?;
-        let state = self.state.as_ref();
-        let state = (state.filter(|state| Some(&state.manifest) == stored.as_ref()))
-            .ok_or_else(|| directory.report_damage("the manifest has changed during its repair"))?;
-        let mut checkpoint = state.manifest.checkpoint.clone();
+        let state = self
+            .state
+            .as_ref()
+            .expect("a directory with a batch has a state");
+        let mut checkpoint = self.repaired_checkpoint.lock();
+        if batch_index == 0 {
+            *checkpoint = state.manifest.checkpoint.clone();
+        }
+        if Manifest::read_from(directory)?.as_ref() != Some(&state.manifest) {
+            return Err(directory.report_damage("the manifest has changed during its repair"));
+        }
         let convert_error = |error| match error {
             StorageError::Store(error) => directory.report_damage(error),
             error => error,
         };
-        for entry in &self.damaged_segments {
+        let mut batches = self.damaged_segments.chunks(SEGMENTS_PER_BATCH);
+        for entry in batches
+            .nth(batch_index)
+            .expect("`batch_index` is that of a batch")
+        {
             let segments = (self.rebuild_segment(state, entry, copies)).map_err(convert_error)?;
             let sync_bytes = context.options.checkpoint_sync_bytes;
             checkpoint.write_segments(directory, &segments, entry.log_position, sync_bytes)?;
         }
-        open_with_checkpoint(context.clone(), &self.config, None, Some(checkpoint))
+        let open = || {
+            open_with_checkpoint(
+                context.clone(),
+                &self.config,
+                None,
+                Some(checkpoint.clone()),
+            )
+        };
+        batches.next().is_none().then(open).transpose()
     }
 
     fn rebuild_segment(

@@ -25,6 +25,7 @@ mod ownership;
 mod range_replay;
 mod recovery;
 mod replacement;
+mod rollback;
 mod sealed;
 mod segment_file;
 mod snapshot;

@@ -15,7 +15,7 @@ mod writer;
 pub use entry::{BlockRecord, LogEntry};
 pub(crate) use extent::LogExtent;
 pub(crate) use index::{BlockLocation, LogIndex};
-pub(crate) use salvage::{Salvage, parse_restored_name};
+pub(crate) use salvage::{Salvage, is_block_file};
 pub(crate) use scan::{find_last_commit, read_logged_headers, scan_log};
 pub(crate) use scrub::{LogCheck, check_sectors, check_spare_sectors};
 pub(crate) use writer::{LogWriter, Spare};

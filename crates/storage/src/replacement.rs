@@ -3,6 +3,8 @@
 //! The transfer writes files named `replacement.*` beside the old state. Completing their manifest
 //! is the commit point: a crash before it keeps the old state, and one after it the new state.
 
+use kiroa_types::MembershipRecord;
+
 use crate::{
     Recovered, Storage, StorageError, TransferReceiver, directory::Directory, error::Result,
     manifest::Manifest, recovery::recover, sealed::SealedFile, startup::is_data_file,
@@ -101,12 +103,35 @@ impl Storage {
     /// The new state keeps the promised epoch and the membership record, as it would if it had fetched
     /// the same blocks. Without a record, it would count as the copy of a replica that lost its disk.
     pub fn install_replacement(&self, mut receiver: TransferReceiver) -> Result<Recovered> {
-        receiver.promise_epoch(self.close_handle("the state is being replaced")?)?;
+        self.hand_over_promise(&mut receiver)?;
         if receiver.get_history_id() != self.get_history_id() {
             let reason = format!("it belongs to history {}", receiver.get_history_id());
             return Err(StorageError::InvalidTransfer(reason));
         }
-        receiver.set_record(self.get_record());
+        self.replace_state(receiver, self.get_record())
+    }
+
+    /// As [`Self::install_replacement`], for the result of [`Self::prepare_rollback`]. The new state has
+    /// `record`.
+    pub fn install_rollback(
+        &self,
+        mut receiver: TransferReceiver,
+        record: Option<MembershipRecord>,
+    ) -> Result<Recovered> {
+        self.hand_over_promise(&mut receiver)?;
+        self.replace_state(receiver, record)
+    }
+
+    fn hand_over_promise(&self, receiver: &mut TransferReceiver) -> Result<()> {
+        receiver.promise_epoch(self.close_handle("the state is being replaced")?)
+    }
+
+    fn replace_state(
+        &self,
+        mut receiver: TransferReceiver,
+        record: Option<MembershipRecord>,
+    ) -> Result<Recovered> {
+        receiver.set_record(record);
         let Recovered { store, .. } = receiver.finish()?;
         let directory = &self.context.directory;
         let manifest = install_complete_replacement(directory)?;

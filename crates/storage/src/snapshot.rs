@@ -8,6 +8,8 @@ mod rebuild;
 mod staged;
 mod writer;
 
+pub(crate) use rebuild::Rebuild;
+
 use std::{
     fs, io,
     ops::Range,

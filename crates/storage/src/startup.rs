@@ -13,7 +13,7 @@ use crate::{
     error::Result,
     genesis::is_spool_file,
     headers::HEADER_FILE_NAME,
-    log::{LogExtent, Salvage, parse_restored_name, parse_segment_name},
+    log::{LogExtent, Salvage, is_block_file, parse_segment_name},
     manifest::Manifest,
     migration::is_obsolete_file,
     ownership::{check_ownership, report_marker_conflict},
@@ -44,7 +44,7 @@ pub(crate) fn is_data_file(name: &str) -> bool {
         || segment_file::parse_name(name).is_some()
         || is_spool_file(name)
         || parse_segment_name(name).is_some()
-        || parse_restored_name(name).is_some()
+        || is_block_file(name)
         || is_obsolete_file(name)
 }
 

@@ -117,3 +117,17 @@ pub enum TransferPiece {
     /// Answers [`TransferRequest::Rules`]. `None` if the source's log ends below the height.
     Rules(Option<Rules>),
 }
+
+impl TransferPiece {
+    /// Returns whether the source had none of the requested items.
+    pub fn is_empty(&self) -> bool {
+        match self {
+            Self::Headers { headers, .. } => headers.is_empty(),
+            Self::Segments { segments, .. } => segments.is_empty(),
+            Self::Blocks { blocks, .. } => blocks.is_empty(),
+            Self::LoggedBlock(record) => record.is_none(),
+            Self::Range { records, .. } => records.is_none(),
+            Self::Rules(rules) => rules.is_none(),
+        }
+    }
+}

@@ -46,7 +46,7 @@ fn write_evidence(output: &mut impl Write, replicas: &[NodeId], survey: &Survey)
         "replica", "standing", "committed", "durable", "promised epoch", "log epoch"
     )?;
     for &node in replicas {
-        let Some(evidence) = survey.find_evidence(node) else {
+        let Some((_, evidence)) = survey.iter_all_replicas().find(|it| it.0 == node) else {
             match survey.other_histories.get(&node) {
                 Some(history_id) => writeln!(output, "{node:14}runs history {history_id}")?,
                 None => writeln!(output, "{node:14}unreachable")?,

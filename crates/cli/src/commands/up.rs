@@ -63,7 +63,12 @@ struct Restart {
     /// `None` until the first exit of a node that is started with this process.
     delay: Option<Duration>,
     due_at: Option<Instant>,
+    /// The files as they were when the node exited as a leaving replica. It has probably been retired,
+    /// so it restarts only once the operator has changed them.
+    files_at_exit: Option<ModificationTimes>,
 }
+
+type ModificationTimes = BTreeMap<PathBuf, Option<SystemTime>>;
 
 impl Restart {
     /// A node that is added later has a `delay`, in which the others load its address.
@@ -72,6 +77,7 @@ impl Restart {
             started_at: Instant::now(),
             delay,
             due_at: Some(Instant::now() + delay.unwrap_or_default()),
+            files_at_exit: None,
         }
     }
 
@@ -107,14 +113,17 @@ impl Restart {
     }
 }
 
-/// Lists the modification times of `cluster.toml` and the credentials in `directory`.
-fn list_modification_times(directory: &Path) -> BTreeMap<PathBuf, Option<SystemTime>> {
+/// Lists the modification times of `cluster.toml` and the credentials in `directory`, and of
+/// `data_directory`.
+fn list_modification_times(directory: &Path, data_directory: Option<PathBuf>) -> ModificationTimes {
     let credentials = fs::read_dir(directory.join("credentials")).into_iter();
     let paths = credentials.flatten().flatten().map(|entry| entry.path());
     let read_time = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
-    (paths.chain([directory.join("cluster.toml")]))
-        .map(|path| (path.clone(), read_time(&path)))
-        .collect()
+    (paths
+        .chain([directory.join("cluster.toml")])
+        .chain(data_directory))
+    .map(|path| (path.clone(), read_time(&path)))
+    .collect()
 }
 
 async fn supervise_nodes(
@@ -161,10 +170,21 @@ async fn supervise_nodes(
             (restarts.entry(node)).or_insert_with(|| Restart::new(Some(RELOAD_INTERVAL)));
         }
         for (&node, restart) in &mut restarts {
+            let list_files = || {
+                let cluster = local_nodes.cluster();
+                list_modification_times(&cluster.directory, Some(cluster.get_data_directory(node)))
+            };
+            if (restart.files_at_exit)
+                .take_if(|it| *it != list_files())
+                .is_some()
+            {
+                *restart = Restart::new(Some(RELOAD_INTERVAL));
+            }
             if let Some(&status) = exits.get(&node) {
                 let needs_operator = status.code() == Some(STARTUP_EXIT_CODE.into());
                 if needs_operator && local_nodes.is_leaving(node) {
-                    tracing::info!(%node, "a leaving replica exited; not restarting it");
+                    restart.files_at_exit = Some(list_files());
+                    tracing::info!(%node, "a leaving replica exited; not restarting it until its files change");
                     continue;
                 }
                 // A node that starts while a bundle is being copied may read an incomplete one.
@@ -191,7 +211,7 @@ async fn supervise_nodes(
 
 #[tokio::main(flavor = "current_thread")]
 pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let initial_times = list_modification_times(&arguments.directory);
+    let initial_times = list_modification_times(&arguments.directory, None);
     let cluster = Cluster::open(&arguments.directory)?;
     kiroa_node::check_tuning(&cluster.config.tuning)?;
     let local_nodes = LocalNodes::new(cluster, arguments.host);
@@ -219,7 +239,8 @@ pub(crate) async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "starting nodes; Ctrl-C stops them"
     );
     let supervisor = Supervisor::new(&arguments.directory, options)?;
-    let is_directory_unchanged = || list_modification_times(&arguments.directory) == initial_times;
+    let is_directory_unchanged =
+        || list_modification_times(&arguments.directory, None) == initial_times;
     supervise_nodes(supervisor, local_nodes, is_directory_unchanged).await
 }
 

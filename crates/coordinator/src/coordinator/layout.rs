@@ -58,12 +58,11 @@ impl Coordinator {
             .is_some_and(|it| it.children().contains(node))
     }
 
-    /// Records the `status` of a replica of the next layout. It counts in no commit or election.
+    /// Records the `status` of a replica of the next layout. It counts in no quorum.
     pub(super) fn handle_child_status(&mut self, from: NodeId, status: ReplicaStatus) {
         let sequence = self.heartbeats.get_next_sequence();
-        // A child may have logged a commit that the parents' next election still has to adopt.
-        self.election.observe_status(&status, u64::MAX, sequence);
         let height = self.get_committed_height();
+        (self.election).observe_child_status(&status, height, sequence);
         let split = self.split.as_mut().expect("the sender is a child");
         (split.children_mut()).record_status(from, status, sequence, height);
     }
@@ -77,8 +76,8 @@ impl Coordinator {
         } else if let Some(successor) = self.poll_successor() {
             self.seal_layout(successor);
         }
-        self.commits
-            .set_paused(self.split.as_ref().is_some_and(Split::is_paused));
+        let max_height = (self.split.as_ref()).map_or(u64::MAX, |it| it.get_max_height(self.now));
+        self.commits.set_max_height(max_height);
     }
 
     /// Returns the origin of the children once the seal of this layout is known to be durable. A

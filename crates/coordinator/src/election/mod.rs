@@ -110,6 +110,12 @@ pub(crate) struct Election {
     election_count: u64,
 }
 
+/// Iterates over the watermark in `status`, and the last commit that a leader has announced.
+fn iter_known_versions(status: &ReplicaStatus) -> impl Iterator<Item = StateVersion> {
+    let watermark = status.headers.last().map(|header| header.version);
+    (watermark.into_iter()).chain(status.announced_version.map(|(_, version)| version))
+}
+
 impl Election {
     pub(crate) fn new(id: u16, incarnation: u64) -> Self {
         Self {
@@ -291,6 +297,46 @@ impl Election {
         }
     }
 
+    /// As [`Self::observe_status`], for a child of a split. It may have a commit that an election
+    /// still has to adopt, so only an active leader must know all of its commits.
+    pub(crate) fn observe_child_status(
+        &mut self,
+        status: &ReplicaStatus,
+        committed_height: u64,
+        next_sequence: u64,
+    ) {
+        self.observe_status(status, u64::MAX, next_sequence);
+        if self.is_active() && iter_known_versions(status).any(|it| it.height > committed_height) {
+            self.epoch_sequence = next_sequence;
+            self.step_down(committed_height);
+        }
+    }
+
+    /// Records the commits that `children` know. Lists those that have not answered since `sequence`.
+    fn record_child_versions(
+        &mut self,
+        context: &ElectionContext<'_>,
+        sequence: u64,
+    ) -> Vec<NodeId> {
+        // After a seal, the children may have commits of their own.
+        let children = (context.children).filter(|_| context.replicas.find_successor().is_none());
+        let mut silent_children = Vec::new();
+        for child in children.into_iter().flat_map(Replicas::iter) {
+            let status = child.get_status_since(sequence);
+            if status.is_none_or(|it| it.voting_status == VotingStatus::Loading) {
+                silent_children.push(child.node());
+            }
+            for version in child.status().into_iter().flat_map(iter_known_versions) {
+                self.witnesses.record_version(KnownVersion {
+                    version,
+                    node: child.node(),
+                    sequence: context.heartbeats.get_next_sequence(),
+                });
+            }
+        }
+        silent_children
+    }
+
     /// Ends the current wait for the answers of `nodes`.
     pub(crate) fn record_stopped_nodes(&mut self, nodes: Vec<NodeId>) {
         self.witnesses.record_stopped_nodes(nodes);
@@ -321,11 +367,14 @@ impl Election {
         partition: u16,
         basis: QuorumBasis,
         sequence: u64,
+        silent_children: &[NodeId],
     ) -> bool {
         if basis != QuorumBasis::Verified {
             self.witnesses.start_requests(now, sequence);
         }
-        let nodes = self.witnesses.poll_awaited_nodes(now, basis);
+        let nodes = self
+            .witnesses
+            .poll_awaited_nodes(now, basis, silent_children);
         if nodes.is_empty() {
             return true;
         }
@@ -591,6 +640,7 @@ impl Election {
             return None;
         }
         let logs = Vec::from_iter(ballots.iter().map(Ballot::list_logs));
+        let silent_children = self.record_child_versions(context, sequence);
         let prefix = match self.select_checked_prefix(&logs, replicas, context.commits) {
             Ok(prefix) => prefix?,
             Err(refusal) => {
@@ -599,7 +649,7 @@ impl Election {
             }
         };
         let (basis, partition) = ballots.iter().map(Ballot::basis).zip(0..).max()?;
-        if !self.poll_witnesses(now, partition, basis, sequence) {
+        if !self.poll_witnesses(now, partition, basis, sequence, &silent_children) {
             return None;
         }
         // These incarnations held the promise at one time, so no later epoch had been granted.
@@ -792,7 +842,7 @@ impl Election {
             if replica.get_status_since(sequence).is_some()
                 && let Some((basis, partition)) =
                     replicas.find_confirming_quorum(self.epoch, sequence)
-                && self.poll_witnesses(now, partition, basis, sequence)
+                && self.poll_witnesses(now, partition, basis, sequence, &[])
             {
                 tracing::info!(node = %replica.node(), ?basis, "admitting a replica");
                 self.admissions.admit_replica(replica);

@@ -94,7 +94,13 @@ impl Witnesses {
     ///
     /// Silence shows nothing, so the wait after a lost disk has no timeout. Unverified voters result
     /// from any restart, which must also succeed while the host of a member is off.
-    pub(super) fn poll_awaited_nodes(&mut self, now: Timestamp, basis: QuorumBasis) -> Vec<NodeId> {
+    /// The wait for the `silent_children` of a split always has one, since they may never have started.
+    pub(super) fn poll_awaited_nodes(
+        &mut self,
+        now: Timestamp,
+        basis: QuorumBasis,
+        silent_children: &[NodeId],
+    ) -> Vec<NodeId> {
         if basis == QuorumBasis::Verified {
             return Vec::new();
         }
@@ -102,11 +108,16 @@ impl Witnesses {
         if now >= std::mem::replace(&mut self.awaited_at, now) + TIMING.height_report_timeout {
             self.awaited_since.clear();
         }
-        let silent = self.members.difference(&self.answered).copied();
+        let silent = self
+            .members
+            .difference(&self.answered)
+            .chain(silent_children)
+            .copied();
         Vec::from_iter(silent.filter(|node| {
             let since = *self.awaited_since.entry(*node).or_insert(now);
             !self.stopped.contains(node)
-                && (basis == QuorumBasis::Empty || now < since + TIMING.height_report_timeout)
+                && ((basis == QuorumBasis::Empty && self.members.contains(node))
+                    || now < since + TIMING.height_report_timeout)
         }))
     }
 }

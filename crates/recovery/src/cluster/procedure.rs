@@ -12,7 +12,7 @@ use kiroa_config::ClusterEditor;
 use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
-use super::surveyor::{POLL_INTERVAL, Surveyor, send_recovery_request};
+use super::surveyor::{POLL_INTERVAL, Surveyor, add_rollback_headers, send_recovery_request};
 use crate::{
     Consent, CopyProgress, Plan, PlanError, RecoveryError, Survey, find_blocked_copy, is_installed,
     plan_recovery,
@@ -57,13 +57,20 @@ impl Recovery {
         &self.client
     }
 
-    fn create_surveyor(&self, timeout: Duration) -> Surveyor<'_> {
-        Surveyor {
+    async fn run_survey(
+        &self,
+        timeout: Duration,
+        report_wait: impl FnMut(Option<NodeId>),
+    ) -> Result<Survey, RecoveryError> {
+        let surveyor = Surveyor {
             client: &self.client,
             excluded_nodes: &self.excluded_nodes,
             timeout,
             is_majority_awaited: true,
-        }
+        };
+        let mut survey = surveyor.survey_cluster(report_wait).await?;
+        add_rollback_headers(&self.client, &mut survey).await;
+        Ok(survey)
     }
 
     /// Collects the evidence. Calls `report_wait` whenever it waits, with a replica that loads its disk
@@ -72,8 +79,7 @@ impl Recovery {
         &self,
         report_wait: impl FnMut(Option<NodeId>),
     ) -> Result<Survey, RecoveryError> {
-        let surveyor = self.create_surveyor(STARTUP_TIMEOUT);
-        surveyor.survey_cluster(report_wait).await
+        self.run_survey(STARTUP_TIMEOUT, report_wait).await
     }
 
     /// Returns the highest tolerance that `cluster.toml` sets as the target of a partition.
@@ -124,8 +130,7 @@ impl Recovery {
         consent: Consent,
     ) -> Result<Plan, RecoveryError> {
         loop {
-            let surveyor = self.create_surveyor(Duration::ZERO);
-            let survey = surveyor.survey_cluster(|_| {}).await?;
+            let survey = self.run_survey(Duration::ZERO, |_| {}).await?;
             let plan = self.create_plan(&survey)?;
             if let Some(change) = plan.find_unconfirmed_change(confirmed, consent) {
                 return Err(RecoveryError::Changed(change));

@@ -13,7 +13,7 @@ use kiroa_types::{HistoryId, NodeId};
 use serde::de::DeserializeOwned;
 
 use super::procedure::is_elected;
-use crate::{KnownVersion, RecoveryError, Survey};
+use crate::{KnownVersion, RecoveryError, Survey, find_rollback_height};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Timeout of a request for evidence, which a replica answers from memory.
@@ -205,6 +205,29 @@ pub(super) async fn add_older_headers(client: &Client, survey: &mut Survey) {
             survey.older_headers.extend(entries);
         }
     }
+}
+
+/// Fills [`Survey::rollback_headers`] for the replicas whose logs have every block to undo.
+pub(super) async fn add_rollback_headers(client: &Client, survey: &mut Survey) {
+    // A replica of an earlier release has no rollback.
+    let height = find_rollback_height(survey).filter(|_| client.get_config().protocol_version >= 7);
+    let Some(height) = height else {
+        return;
+    };
+    let watermarks = survey.iter_watermarks();
+    let nodes = watermarks.filter_map(|(node, it)| (it.version.height > height).then_some(node));
+    let calls = nodes.map(async |node| {
+        let request = TransferRequest::Blocks {
+            first_height: u64::MAX,
+            last_height: 0,
+            should_hold_log: false,
+        };
+        let piece = request_piece(client, node, request, true).await.ok()?;
+        let committed = *fetch_headers(client, node, height).await.first()?;
+        matches!(piece, TransferPiece::Blocks { retained_height, .. } if retained_height <= height + 1)
+            .then_some((node, committed))
+    });
+    survey.rollback_headers = join_all(calls).await.into_iter().flatten().collect();
 }
 
 /// Surveys a cluster whose replicas may be starting.

@@ -1,7 +1,10 @@
 //! Splits under load. Every run checks P1 to P5, and ends only once the split is complete.
 
 use kiroa_protocol::JobClass;
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, LatencyLimit, NodeSet, Scenario, Trigger};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, LatencyLimit, NodeSet, Scenario,
+    Trigger,
+};
 use kiroa_types::NodeId;
 
 use crate::support::{
@@ -107,6 +110,44 @@ fn commits_resume_within_the_cadence_if_a_child_hangs_in_the_pause() {
         let mut scenario = build_split(3, [fault.with_trigger(Trigger::SplitPause)]);
         limit_latency(&mut scenario);
         assert_scenario_passes(scenario, &["fault.during_handover", "split.completed"]);
+    }
+}
+
+/// The children's links take over 1 s for a block. With small replies, they also carry less than the load.
+#[test]
+fn split_finishes_under_load_although_the_children_do_not_keep_up() {
+    for reply_bytes in [1 << 20, 1] {
+        let late_frames = FaultKind::Link {
+            peers: NodeSet::All,
+            is_inbound: true,
+            is_outbound: false,
+            filter: FrameFilter::All,
+            action: FrameAction::Delay(millis(600)),
+        };
+        let children = [name_replica(0, 1000), name_replica(1, 1000)];
+        let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
+        // This one starts only if the parents are sealed during the phase.
+        let marker = create_fault(0..1, NodeSet::Shards, FaultKind::ReplayFrames);
+        let faults = vec![
+            create_fault(0..2500, current_nodes, FaultKind::Split),
+            Fault::new(millis(1500), Fault::WHOLE_PHASE, children, late_frames),
+            marker.with_trigger(Trigger::Seal),
+        ];
+        let duration = millis(if reply_bytes == 1 { 120_000 } else { 30_000 });
+        let mut scenario = build_scenario(build_topology(2, 2, 1, 1), duration, faults);
+        scenario.phases[1].client_interval = Some(millis(400));
+        let options = &mut scenario.options.replica;
+        options.catch_up_reply_bytes = reply_bytes;
+        (
+            options.storage.retained_block_count,
+            options.storage.max_retained_bytes,
+        ) = (1024, 1 << 30);
+        let coverage = assert_scenario_passes(scenario, &["split.completed"]);
+        assert_eq!(
+            coverage.get_count("fault.during_handover"),
+            SEED_COUNT,
+            "{reply_bytes}"
+        );
     }
 }
 

@@ -1,7 +1,7 @@
-//! Fetching the old blocks that a transfer has omitted because a peer was silent. No commit needs them,
-//! so the replica votes first. See `journal/k10-copy-omits-blocks-of-silent-peer.md`.
+//! Fetching the old blocks that a transfer has omitted, perhaps because a peer was silent. No commit
+//! needs them, so the replica votes first. See `journal/k10-copy-omits-blocks-of-silent-peer.md`.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use kiroa_protocol::Timestamp;
 use kiroa_storage::{BlockRecord, CommittedHeader, TransferPiece, TransferRequest};
@@ -11,33 +11,50 @@ use crate::deadlines::Deadlines;
 
 /// Time after which the requests that have no answer are repeated.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
-/// Bound on the latest blocks of one gap that are fetched. Each becomes a file.
-const MAX_GAP_BLOCKS: u64 = 1 << 14;
 
 #[derive(Default)]
 pub(super) struct OmittedBlocks {
-    /// Each peer with heights for which it has not answered yet.
-    gaps: Vec<(NodeId, Range<u64>)>,
+    /// Ascending. Empty once every peer has answered for all of them.
+    gaps: Vec<Range<u64>>,
+    /// For each peer, the height below which it has answered.
+    next_heights: BTreeMap<NodeId, u64>,
     next_request_at: Timestamp,
-    /// The number of answers that a job is storing.
+    /// The number of jobs that store an answer or the completion.
     job_count: usize,
 }
 
 impl OmittedBlocks {
-    pub(super) fn add_gap(&mut self, heights: &Range<u64>, peers: &[NodeId]) {
-        let start = heights
-            .start
-            .max(heights.end.saturating_sub(MAX_GAP_BLOCKS));
-        (self.gaps).extend(peers.iter().map(|&peer| (peer, start..heights.end)));
+    /// Begins again with the `gaps` of a loaded state.
+    pub(super) fn set_gaps(&mut self, gaps: Vec<Range<u64>>) {
+        self.gaps = gaps;
+        self.next_heights.clear();
     }
 
-    /// Returns the requests that are due, and forgets the nodes that are no longer `peers`.
+    /// Returns the first heights for which `peer` has not answered.
+    fn find_gap(&self, peer: NodeId) -> Option<Range<u64>> {
+        let next_height = self.next_heights.get(&peer).copied().unwrap_or(0);
+        let gap = self.gaps.iter().find(|gap| gap.end > next_height)?;
+        Some(gap.start.max(next_height)..gap.end)
+    }
+
+    /// Returns true once, when the answers of all `peers` are stored. A job must then record that.
+    pub(super) fn poll_completion(&mut self, mut peers: impl Iterator<Item = NodeId>) -> bool {
+        let is_complete = !self.gaps.is_empty()
+            && self.job_count == 0
+            && peers.all(|peer| self.find_gap(peer).is_none());
+        if is_complete {
+            self.gaps.clear();
+            self.job_count += 1;
+        }
+        is_complete
+    }
+
+    /// Returns the requests to `peers` that are due.
     pub(super) fn poll_requests(
         &mut self,
         deadlines: &mut Deadlines,
-        peers: &[NodeId],
+        peers: impl Iterator<Item = NodeId>,
     ) -> Vec<(NodeId, TransferRequest)> {
-        (self.gaps).retain(|(peer, heights)| peers.contains(peer) && !heights.is_empty());
         if self.gaps.is_empty()
             || self.job_count > 0
             || !deadlines.poll_deadline(self.next_request_at)
@@ -46,8 +63,8 @@ impl OmittedBlocks {
         }
         self.next_request_at = deadlines.now() + REQUEST_INTERVAL;
         deadlines.poll_deadline(self.next_request_at);
-        let create_request = |&peer: &NodeId| {
-            let (_, heights) = self.gaps.iter().find(|gap| gap.0 == peer)?;
+        let create_request = |peer| {
+            let heights = self.find_gap(peer)?;
             let request = TransferRequest::Blocks {
                 first_height: heights.start,
                 last_height: heights.end - 1,
@@ -55,7 +72,7 @@ impl OmittedBlocks {
             };
             Some((peer, request))
         };
-        peers.iter().filter_map(create_request).collect()
+        peers.filter_map(create_request).collect()
     }
 
     /// Returns the blocks for a job to store, if `piece` of `peer` answers a request and has any.
@@ -72,14 +89,15 @@ impl OmittedBlocks {
         else {
             return None;
         };
-        let mut gaps = self.gaps.iter_mut();
-        let (_, heights) = gaps.find(|gap| gap.0 == peer && gap.1.start == *first_height)?;
+        self.find_gap(peer)
+            .filter(|gap| gap.start == *first_height)?;
         // An empty answer without a later height is that of a peer that has not committed the block yet.
         let next_height = match blocks.len() as u64 {
             0 => Some(*retained_height).filter(|height| height > first_height)?,
             count => first_height.saturating_add(count),
         };
-        (heights.start, self.next_request_at) = (next_height, Timestamp::ZERO);
+        self.next_heights.insert(peer, next_height);
+        self.next_request_at = Timestamp::ZERO;
         self.job_count += usize::from(!blocks.is_empty());
         (!blocks.is_empty()).then(|| blocks.clone())
     }

@@ -64,8 +64,6 @@ struct RetentionPoll {
     answers: BTreeMap<NodeId, RetentionAnswers>,
     /// Number of peers that did not answer an earlier poll.
     silent_count: usize,
-    /// The heights that the transfer has skipped without the answer of every peer.
-    omitted_heights: Vec<Range<u64>>,
 }
 
 impl RetentionPoll {
@@ -95,13 +93,8 @@ impl RetentionPoll {
         if self.answers.len() + self.silent_count < peer_count {
             return None;
         }
-        let is_complete = self.answers.len() >= peer_count;
         let answers = std::mem::take(&mut self.answers).into_values();
-        let lowest_height = answers.map(|answers| answers.retained_height).min()?;
-        if !is_complete {
-            self.omitted_heights.push(heights.start..lowest_height);
-        }
-        Some(lowest_height)
+        answers.map(|answers| answers.retained_height).min()
     }
 }
 
@@ -134,10 +127,6 @@ impl Transfer {
     /// Returns whether a job has the receiver.
     pub(super) fn is_busy(&self) -> bool {
         matches!(self.receiver, Receiver::Busy)
-    }
-
-    pub(super) fn omitted_heights(&self) -> &[Range<u64>] {
-        &self.retention_poll.omitted_heights
     }
 
     pub(super) fn stored_version(&self) -> Option<StateVersion> {

@@ -19,13 +19,21 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Number of repairs whose result may fail the verification.
 const MAX_ATTEMPTS: u32 = 3;
 
+/// The arguments of [`DamagedDirectory::repair_batch`].
+pub(crate) struct RepairBatch {
+    pub(crate) directory: Arc<DamagedDirectory>,
+    pub(crate) index: usize,
+    pub(crate) copies: Vec<RangeCopy>,
+}
+
 /// It begins with a failed load, and outlasts the repetitions that fail with the same error.
 pub(crate) struct StartupRepair {
     /// The error of the load.
     cause: String,
     /// `None` while a job inspects the files.
     directory: Option<Arc<DamagedDirectory>>,
-    /// The records of the first lost ranges.
+    batch_index: usize,
+    /// The records of the first lost ranges of that batch.
     copies: Vec<RangeCopy>,
     attempt_count: u32,
     next_request_at: Timestamp,
@@ -34,6 +42,7 @@ pub(crate) struct StartupRepair {
     refusal_count: usize,
     /// When records last arrived, or more peers were available. `None` until the next poll.
     progress_at: Option<Timestamp>,
+    redundancy: Redundancy,
     highest_redundancy: Redundancy,
     is_stalled: bool,
     is_commit_held: bool,
@@ -44,12 +53,14 @@ impl StartupRepair {
         Self {
             cause,
             directory: None,
+            batch_index: 0,
             copies: Vec::new(),
             attempt_count: 0,
             next_request_at: Timestamp::ZERO,
             request_count: 0,
             refusal_count: 0,
             progress_at: None,
+            redundancy: Redundancy::None,
             highest_redundancy: Redundancy::None,
             is_stalled: false,
             is_commit_held: false,
@@ -75,8 +86,11 @@ impl StartupRepair {
     }
 
     fn list_lost_ranges(&self) -> Option<&[LostRange]> {
-        let ranges = self.directory.as_ref()?.list_lost_ranges();
-        ranges.filter(|_| self.attempt_count < MAX_ATTEMPTS)
+        let batches = self.directory.as_ref()?.lost_ranges();
+        // Each request may cost a peer a replay of its log, so a transfer is cheaper for much damage.
+        let is_useful = batches.len() == 1 || self.redundancy < Redundancy::Verified;
+        let ranges = batches.get(self.batch_index)?;
+        (is_useful && self.attempt_count < MAX_ATTEMPTS).then_some(ranges)
     }
 
     fn find_next_range(&self) -> Option<LostRange> {
@@ -96,6 +110,7 @@ impl StartupRepair {
         deadlines: &mut Deadlines,
         redundancy: Redundancy,
     ) -> Redundancy {
+        self.redundancy = redundancy;
         if redundancy > self.highest_redundancy {
             self.highest_redundancy = redundancy;
             self.record_progress();
@@ -168,13 +183,20 @@ impl StartupRepair {
         self.refusal_count += 1;
     }
 
-    /// Returns the input of a job that repairs the directory, once every lost range has arrived.
-    pub(crate) fn poll_attempt(&mut self) -> Option<(Arc<DamagedDirectory>, Vec<RangeCopy>)> {
+    /// Returns the input of a job that repairs a batch, once all of its lost ranges have arrived.
+    pub(crate) fn poll_batch(&mut self) -> Option<RepairBatch> {
         if self.copies.len() < self.list_lost_ranges()?.len() {
             return None;
         }
-        self.attempt_count += 1;
+        let (directory, index) = (self.directory.clone()?, self.batch_index);
+        self.batch_index = (index + 1) % directory.lost_ranges().len();
+        self.attempt_count += u32::from(self.batch_index == 0);
         self.record_progress();
-        Some((self.directory.clone()?, std::mem::take(&mut self.copies)))
+        let copies = std::mem::take(&mut self.copies);
+        Some(RepairBatch {
+            directory,
+            index,
+            copies,
+        })
     }
 }

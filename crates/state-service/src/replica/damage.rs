@@ -53,8 +53,8 @@ impl Replica {
         let is_attached = self.is_attached();
         let repair = self.slot.get_repair_mut();
         let repair = repair.expect("an inspection begins a repair");
-        if let Some((directory, copies)) = repair.poll_attempt() {
-            let load = self.slot.repair_directory(failure, directory, copies);
+        if let Some(batch) = repair.poll_batch() {
+            let load = self.slot.repair_directory(failure, batch);
             run_job(outbox, JobClass::Background, || Event::Loaded(load()));
             return Ok(());
         }

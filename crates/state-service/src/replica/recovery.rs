@@ -1,6 +1,6 @@
 //! The replica's steps of a recovery.
 //!
-//! A source installs the new history in one write. Any other replica first moves to the new id with
+//! A source installs the new history in one write, or by a rollback if it has committed more. Any other replica first moves to the new id with
 //! the blocks that it shares with the installation, which may be their only second copy (P3). It then
 //! follows the installation as it would a new leader: it catches up from the sources, and logs the
 //! first record last.
@@ -26,6 +26,12 @@ pub(super) enum Attachment {
 
 fn is_log_hashed(chain: &Chain) -> bool {
     chain.get_watermark().height + list_durable_blocks(chain).len() as u64 == chain.durable_height()
+}
+
+/// Returns whether `chain` has commits above the start of `installation`, all of which are given up.
+fn needs_rollback(chain: &Chain, installation: &Installation) -> bool {
+    let heights = installation.get_start().height.saturating_add(1)..=installation.shared_height;
+    heights.contains(&chain.get_watermark().height)
 }
 
 impl Replica {
@@ -94,7 +100,8 @@ impl Replica {
         let is_source = installation.sources.contains(&self.identity.replica);
         let is_consistent = match self.slot.get_loaded() {
             Some(state) => {
-                list_installation_entries(state.chain(), installation, is_source).is_some()
+                needs_rollback(state.chain(), installation)
+                    || list_installation_entries(state.chain(), installation, is_source).is_some()
             }
             None if self.get_voting_status() == VotingStatus::Empty => !is_source,
             None => {
@@ -165,12 +172,19 @@ impl Replica {
             return Ok(());
         };
         let is_source = installation.sources.contains(&self.identity.replica);
+        let record = match is_source {
+            true => Some(installation.record.clone()),
+            false => installation.interim_record.clone(),
+        };
+        if needs_rollback(state.chain(), installation) {
+            let version = target.header.version;
+            tracing::warn!(%version, "undoing the committed blocks above the start of the new history");
+            let install = self.slot.begin_rollback(history_id, version, record);
+            run_job(outbox, JobClass::Background, || Event::Loaded(install()));
+            return Ok(());
+        }
         match list_installation_entries(state.chain(), installation, is_source) {
             Some(entries) => {
-                let record = match is_source {
-                    true => Some(installation.record.clone()),
-                    false => installation.interim_record.clone(),
-                };
                 let install = self.slot.begin_installation(history_id, entries, record);
                 run_job(outbox, JobClass::Background, || Event::Loaded(install()));
             }

@@ -93,6 +93,27 @@ fn starting_replicas_with_different_damaged_buckets_of_one_segment_repair_each_o
 }
 
 #[test]
+fn starting_replicas_repair_each_other_whatever_the_number_of_damaged_segments() {
+    let mut cluster = Cluster::create_stopped(2);
+    cluster.options.storage.segment_count = Some(256);
+    (cluster.leader.counters).insert(create_base_header().version, (0..KEY_COUNT).collect());
+    cluster.start_nodes();
+    cluster.commit_blocks(1);
+    cluster.run_heartbeats(1000);
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        let names = node.disk.export_files().into_keys();
+        let names = Vec::from_iter(names.filter(|it| it.starts_with("segment-")));
+        assert_eq!(names.len(), 256);
+        for name in names.iter().skip(index).step_by(2) {
+            node.disk.remove_file(name).unwrap();
+        }
+    }
+    restart_all(&mut cluster);
+    cluster.run_heartbeats(3000);
+    (0..2).for_each(|index| assert_repaired(&mut cluster, index));
+}
+
+#[test]
 fn start_repairs_a_segment_from_peers_that_have_pruned_its_version() {
     let mut cluster = create_cluster(3, u64::MAX);
     // No peer merges its segment beyond that version.
@@ -167,6 +188,38 @@ fn p3_damaged_replica_keeps_its_files_beside_unverified_peers_that_lack_its_last
         // It must not start below this height without the operator's consent.
         assert!(cluster.get_metric(0, "announced_height") >= 3, "{name}");
     }
+}
+
+/// One faulty disk must not stop a partition, so the damaged replica gives up a block that no peer has.
+/// A second faulty disk can hide that the block was acknowledged, since all files are then the same.
+/// See `journal/f106-read-errors-discard-only-replica.md`.
+#[test]
+fn acknowledged_block_beside_an_old_disk_has_the_files_of_an_unacknowledged_one() {
+    let runs = [false, true].map(|has_old_disk| {
+        let mut cluster = Cluster::create_voting(3);
+        cluster.commit_blocks(1);
+        cluster.run_heartbeats(1000);
+        let old_files = cluster.nodes[1].disk.export_files();
+        cluster.nodes[1].is_isolated = !has_old_disk;
+        cluster.nodes[2].is_isolated = true;
+        cluster.execute_block(cluster.leader.get_committed(), 0, true);
+        let heights = [0, 1].map(|index| cluster.get_metric(index, "durable_height"));
+        assert_eq!(heights, [2, 1 + u64::from(has_old_disk)]);
+        if has_old_disk {
+            cluster.nodes[1].disk.replace_files(old_files);
+        }
+        cluster.nodes[0].disk.corrupt_bit("manifest", 100);
+        let files = Vec::from_iter(cluster.nodes.iter().map(|it| it.disk.export_files()));
+        cluster
+            .nodes
+            .iter_mut()
+            .for_each(|it| it.is_isolated = false);
+        restart_all(&mut cluster);
+        cluster.advance_time(30_000);
+        assert!(has_quarantine(&cluster, 0));
+        files
+    });
+    assert!(runs[0] == runs[1]);
 }
 
 #[test]

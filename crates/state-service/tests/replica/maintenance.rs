@@ -262,24 +262,46 @@ fn replaced_replica_fetches_the_blocks_of_a_silent_peer_once_it_answers() {
     cluster.run_heartbeats(3000);
     cluster.assert_current(2);
     let names = cluster.nodes[2].disk.list_files().unwrap();
-    assert!(
-        !names.iter().any(|it| it.starts_with("block-")),
-        "{names:?}"
-    );
+    assert!(!names.iter().any(|it| it.starts_with("block")), "{names:?}");
 }
 
-/// A known issue; see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "known issue: the restart has forgotten the omitted blocks")]
 fn replaced_replica_fetches_the_blocks_of_a_silent_peer_after_a_restart() {
     let mut cluster = create_cluster_with_omitted_blocks();
     cluster.restart_node(2);
     cluster.nodes[1].is_isolated = false;
     cluster.run_heartbeats(5000);
-    assert!(
-        list_lost_heights(&mut cluster, 2).is_empty(),
-        "known issue: the restart has forgotten the omitted blocks"
+    assert_eq!(list_lost_heights(&mut cluster, 2), [0; 0]);
+}
+
+#[test]
+fn replaced_replica_stores_any_number_of_omitted_blocks_in_few_files() {
+    let mut cluster = Cluster::create_stopped(3);
+    let storage = &mut cluster.options.storage;
+    (storage.retained_block_count, storage.max_retained_bytes) = (1 << 20, 1 << 40);
+    (storage.step_bytes, storage.log_segment_bytes) = (1 << 20, 1 << 20);
+    storage.min_checkpoint_log_bytes = 1 << 20;
+    let options = cluster.options;
+    for index in [2, 1, 0] {
+        cluster.options.storage.retained_block_count = if index == 0 { 4 } else { 1 << 20 };
+        cluster.restart_node(index);
+    }
+    cluster.options = options;
+    cluster.start_epoch(
+        crate::leader::create_epoch(2),
+        crate::leader::create_base_header().version,
     );
+    cluster.commit_blocks(17_000);
+    cluster.run_heartbeats(1000);
+    cluster.nodes[1].is_isolated = true;
+    cluster.nodes[2].disk.wipe_contents();
+    cluster.restart_node(2);
+    cluster.run_heartbeats(30_000);
+    assert!(get_retained_height(&mut cluster, 2) > 16_400);
+    cluster.nodes[1].is_isolated = false;
+    cluster.run_heartbeats(5000);
+    assert_eq!(list_lost_heights(&mut cluster, 2), [0; 0]);
+    assert!(cluster.nodes[2].disk.list_files().unwrap().len() < 100);
 }
 
 fn get_retained_height(cluster: &mut Cluster, index: usize) -> u64 {
@@ -320,6 +342,18 @@ fn log_of_an_interrupted_transfer_is_held_and_then_released() {
         };
         assert_eq!(!blocks.is_empty(), is_retained);
     }
+}
+
+/// `kiroa recover` ends its wait for a copy only while this counter stands still.
+#[test]
+fn refusals_do_not_count_as_received_bytes() {
+    let mut cluster = Cluster::create_voting(3);
+    (1..3).for_each(|index| cluster.nodes[index].is_isolated = true);
+    cluster.commit_blocks(3);
+    (0..3).for_each(|index| cluster.nodes[index].is_isolated = index == 0);
+    cluster.run_heartbeats(3000);
+    assert!(cluster.get_metric(1, "catch_up_served_requests") > 0);
+    assert_eq!(cluster.get_metric(2, "catch_up_bytes"), 0);
 }
 
 #[test]

@@ -63,7 +63,10 @@ fn versions_below_a_restart_a_replay_or_a_transfer_are_retained() {
         }
         cluster.restart_node(0);
         cluster.run_heartbeats(1000);
-        assert_eq!(cluster.get_metric(0, "catch_up_replays") > 0, missed_count > 0);
+        assert_eq!(
+            cluster.get_metric(0, "catch_up_replays") > 0,
+            missed_count > 0
+        );
         for _ in 0..3 {
             assert_retained_versions(&mut cluster);
             cluster.commit_blocks(2);

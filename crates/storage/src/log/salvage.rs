@@ -3,10 +3,10 @@
 //! Recovery needs a log without a gap, so a repair moves its start past the damage. The files
 //! before it stay, with a list of their committed blocks, until the retention policy ends them.
 //! No start depends on those files. A block that cannot be read is not retained until a peer has
-//! supplied it, and is then in a file of its own. So is a block that a transfer has omitted, whose
-//! location is an empty range.
+//! supplied it, and is then in a file of its own. The blocks that a transfer has omitted and a peer
+//! supplies later are in *pack files*, and their locations are empty ranges.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -23,34 +23,30 @@ use crate::{
 };
 
 const RESTORED_PREFIX: &str = "block-";
+const PACK_PREFIX: &str = "blocks-";
 const RESTORED_MAGIC: &[u8; 8] = b"KIROABLK";
 const RESTORED_VERSION: u32 = 1;
 
-fn format_restored_name(height: u64) -> String {
-    format!("{RESTORED_PREFIX}{height:016x}")
+fn format_name(prefix: &str, height: u64) -> String {
+    format!("{prefix}{height:016x}")
 }
 
-/// Returns the height of the restored block in the file `name`, or `None` for another kind of file.
-pub(crate) fn parse_restored_name(name: &str) -> Option<u64> {
-    let height = u64::from_str_radix(name.strip_prefix(RESTORED_PREFIX)?, 16).ok()?;
-    (format_restored_name(height) == name).then_some(height)
+fn parse_name(prefix: &str, name: &str) -> Option<u64> {
+    let height = u64::from_str_radix(name.strip_prefix(prefix)?, 16).ok()?;
+    (format_name(prefix, height) == name).then_some(height)
 }
 
-/// Reads `block` from its segment, or else from its own file; `None` if neither is intact.
-fn read_intact_block(directory: &Directory, block: &BlockLocation) -> Result<Option<BlockRecord>> {
-    let read_restored = || {
-        let file = directory.open_file(&format_restored_name(block.version.height))?;
-        unseal_value(RESTORED_MAGIC, RESTORED_VERSION, &file.read_all()?, &file)
-    };
-    let result = match (!block.range.is_empty()).then(|| read_block(directory, block)) {
-        Some(Err(error)) if error.is_unreadable() => read_restored(),
-        Some(result) => result,
-        None => read_restored(),
-    };
-    match result {
-        Err(error) if error.is_unreadable() => Ok(None),
-        result => Ok(Some(result?).filter(|record| record.version == block.version)),
-    }
+/// Returns whether `name` is that of a restored block or of a pack file.
+pub(crate) fn is_block_file(name: &str) -> bool {
+    ([RESTORED_PREFIX, PACK_PREFIX].iter()).any(|prefix| parse_name(prefix, name).is_some())
+}
+
+/// Replaces the contents of the file `name`. A crash may leave it damaged.
+fn write_file(directory: &Directory, name: &str, bytes: &[u8]) -> Result<()> {
+    let file = directory.create_file(name)?;
+    file.write_at(0, bytes)?;
+    file.set_length(bytes.len() as u64)?;
+    file.sync_data()
 }
 
 /// Returns about the stored size of `record`, which is listed as `block`.
@@ -65,11 +61,27 @@ fn count_bytes(block: &BlockLocation, record: &BlockRecord) -> usize {
 pub(crate) struct Salvage {
     /// In height order, and so in the order of their segments.
     blocks: Vec<BlockLocation>,
+    /// By the height of their first block, the offsets of the pack files' consecutive blocks and of
+    /// their end.
+    packs: BTreeMap<u64, Vec<u64>>,
+    /// The heights that a transfer has skipped, and for which some peer has not answered since.
+    omitted_heights: Vec<Range<u64>>,
 }
 
 impl SealedFile for Salvage {
     const NAME: &'static str = "salvage";
     const MAGIC: &'static [u8; 8] = b"KIROASLV";
+    const VERSION: u32 = 2;
+
+    fn decode_body(version: u32, body: &[u8]) -> postcard::Result<Self> {
+        match version {
+            1 => postcard::from_bytes(body).map(|blocks| Self {
+                blocks,
+                ..Self::default()
+            }),
+            _ => postcard::from_bytes(body),
+        }
+    }
 }
 
 impl Salvage {
@@ -82,8 +94,71 @@ impl Salvage {
         }
     }
 
+    /// Replaces the stored list. An empty one has no file.
+    pub(crate) fn store_in(&self, directory: &Directory) -> Result<()> {
+        match self.is_empty() {
+            true => directory.remove_file(Self::NAME),
+            false => self.write_to(directory),
+        }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
-        self.blocks.is_empty()
+        self.blocks.is_empty() && self.omitted_heights.is_empty()
+    }
+
+    /// Lists the omitted heights, each range from its first one that is not retained.
+    pub(crate) fn list_omitted_heights(&self) -> Vec<Range<u64>> {
+        let find_gap = |heights: &Range<u64>| {
+            Some(heights.clone().find(|&it| !self.contains_height(it))?..heights.end)
+        };
+        self.omitted_heights.iter().filter_map(find_gap).collect()
+    }
+
+    /// Records that a transfer has skipped `heights`. A resumed one may repeat that.
+    pub(crate) fn add_omitted_heights(&mut self, heights: Range<u64>) {
+        (self.omitted_heights).retain(|other| other.start < heights.start);
+        self.omitted_heights.push(heights);
+    }
+
+    pub(crate) fn clear_omitted_heights(&mut self) {
+        self.omitted_heights.clear();
+    }
+
+    /// Returns the name of the pack file with the block of `height`, and the block's bytes in it.
+    fn locate_packed_block(&self, height: u64) -> Option<(String, Range<u64>)> {
+        let (&first_height, offsets) = self.packs.range(..=height).next_back()?;
+        let &[start, end] = offsets
+            .get((height - first_height) as usize..)?
+            .first_chunk()?;
+        Some((format_name(PACK_PREFIX, first_height), start..end))
+    }
+
+    /// Reads `block` from its segment or pack file, or else from its own file; `None` if neither is intact.
+    fn read_intact_block(
+        &self,
+        directory: &Directory,
+        block: &BlockLocation,
+    ) -> Result<Option<BlockRecord>> {
+        let height = block.version.height;
+        let read_sealed = |name: &str, range: Option<Range<u64>>| {
+            let file = directory.open_file(name)?;
+            let bytes = match range {
+                Some(range) => file.read_range(range.start, range.end - range.start)?,
+                None => file.read_all()?,
+            };
+            unseal_value(RESTORED_MAGIC, RESTORED_VERSION, &bytes, &file)
+        };
+        let listed = match block.range.is_empty() {
+            true => (self.locate_packed_block(height))
+                .map(|(name, range)| read_sealed(&name, Some(range))),
+            false => Some(read_block(directory, block)),
+        };
+        let result = (listed.filter(|result| !result.as_ref().is_err_and(|it| it.is_unreadable())))
+            .unwrap_or_else(|| read_sealed(&format_name(RESTORED_PREFIX, height), None));
+        match result {
+            Err(error) if error.is_unreadable() => Ok(None),
+            result => Ok(Some(result?).filter(|record| record.version == block.version)),
+        }
     }
 
     /// Returns the lowest listed height above `height`.
@@ -105,9 +180,10 @@ impl Salvage {
         self.find_block(height).is_some()
     }
 
-    /// Returns whether `name` is the file of a restored block that is not listed.
+    /// Returns whether `name` is a restored block or a pack file that is not listed.
     pub(crate) fn is_expired_file(&self, name: &str) -> bool {
-        parse_restored_name(name).is_some_and(|height| !self.contains_height(height))
+        parse_name(RESTORED_PREFIX, name).is_some_and(|height| !self.contains_height(height))
+            || parse_name(PACK_PREFIX, name).is_some_and(|height| !self.packs.contains_key(&height))
     }
 
     pub(crate) fn contains_segment(&self, segment: u64) -> bool {
@@ -116,13 +192,25 @@ impl Salvage {
         blocks.any(|block| !block.range.is_empty())
     }
 
-    /// Lists the block of `record`, which is only in its own file. It expires with its predecessor in
-    /// the list, or else with the first log segment.
-    pub(crate) fn insert_restored(&mut self, record: &BlockRecord) {
-        let index = self.blocks.len() - self.list_blocks_from(record.version.height).len();
+    /// Writes a pack file with the consecutive, unlisted `records`, and lists them. They expire with
+    /// their predecessor in the list, or else with the first log segment.
+    pub(crate) fn add_pack(
+        &mut self,
+        directory: &Directory,
+        records: &[&BlockRecord],
+    ) -> Result<()> {
+        let (first_height, mut bytes, mut offsets) =
+            (records[0].version.height, Vec::new(), vec![0]);
+        for record in records {
+            bytes.extend(seal_value(RESTORED_MAGIC, RESTORED_VERSION, record));
+            offsets.push(bytes.len() as u64);
+        }
+        write_file(directory, &format_name(PACK_PREFIX, first_height), &bytes)?;
+        self.packs.insert(first_height, offsets);
+        let index = self.blocks.len() - self.list_blocks_from(first_height).len();
         let (segment, frame) =
             (self.blocks[..index].last()).map_or((0, 0), |it| (it.segment, it.frame));
-        let location = BlockLocation {
+        let locate_record = |record: &&BlockRecord| BlockLocation {
             version: record.version,
             base_version: record.base_version,
             added_builds: Vec::new(),
@@ -132,7 +220,23 @@ impl Salvage {
             range: 0..0,
             bucket_hashes: None,
         };
-        self.blocks.insert(index, location);
+        self.blocks
+            .splice(index..index, records.iter().map(locate_record));
+        Ok(())
+    }
+
+    /// Returns the list with only `blocks`. All blocks of a pack file expire together.
+    fn replace_blocks(&self, blocks: Vec<BlockLocation>) -> Self {
+        let omitted_heights = self.omitted_heights.clone();
+        let mut salvage = Self {
+            blocks,
+            omitted_heights,
+            packs: BTreeMap::new(),
+        };
+        let mut packs = self.packs.clone();
+        packs.retain(|&first_height, _| salvage.contains_height(first_height));
+        salvage.packs = packs;
+        salvage
     }
 
     /// Returns the list with the blocks of `index` before position `log_start`. They replace any
@@ -156,7 +260,7 @@ impl Salvage {
             bucket_hashes: None,
             ..block
         }));
-        Self { blocks }
+        self.replace_blocks(blocks)
     }
 
     /// Returns the list without its first segments whose blocks the policy no longer retains, in a
@@ -183,8 +287,7 @@ impl Salvage {
             }
             expired_count += blocks.len();
         }
-        let blocks = self.blocks[expired_count..].to_vec();
-        Ok(Self { blocks })
+        Ok(self.replace_blocks(self.blocks[expired_count..].to_vec()))
     }
 
     /// Reads consecutive blocks from `heights.start` on, up to the one that reaches `max_bytes`.
@@ -200,7 +303,7 @@ impl Salvage {
             if block.version.height != height || byte_count >= max_bytes.max(1) {
                 break;
             }
-            let Some(record) = read_intact_block(directory, block)? else {
+            let Some(record) = self.read_intact_block(directory, block)? else {
                 return Ok((records, Some(height)));
             };
             byte_count += count_bytes(block, &record);
@@ -227,8 +330,11 @@ impl Salvage {
                 directory.evict_file(&format_segment_name(block.segment))?;
             }
             let height = block.version.height;
-            directory.evict_file(&format_restored_name(height))?;
-            let record = read_intact_block(directory, block)?;
+            directory.evict_file(&format_name(RESTORED_PREFIX, height))?;
+            if self.packs.contains_key(&height) {
+                directory.evict_file(&format_name(PACK_PREFIX, height))?;
+            }
+            let record = self.read_intact_block(directory, block)?;
             results.push((height, record.is_some()));
             let length = record.map_or(block.range.len(), |record| count_bytes(block, &record));
             byte_count += length.max(1).next_multiple_of(FRAME_ALIGNMENT);
@@ -240,10 +346,11 @@ impl Salvage {
     /// it damaged, which the next check finds.
     pub(crate) fn write_block(directory: &Directory, record: &BlockRecord) -> Result<()> {
         let bytes = seal_value(RESTORED_MAGIC, RESTORED_VERSION, record);
-        let file = directory.create_file(&format_restored_name(record.version.height))?;
-        file.write_at(0, &bytes)?;
-        file.set_length(bytes.len() as u64)?;
-        file.sync_data()
+        write_file(
+            directory,
+            &format_name(RESTORED_PREFIX, record.version.height),
+            &bytes,
+        )
     }
 }
 

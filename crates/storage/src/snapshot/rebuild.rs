@@ -15,23 +15,23 @@ const REBUILT_BYTES: usize = 128 << 20;
 const APPLIED_BYTES: usize = 4 << 20;
 
 /// Receives packed records in key order.
-pub(super) type RecordSink<'a> = dyn FnMut(&[u8]) -> Result<(), StorageError> + 'a;
+pub(crate) type RecordSink<'a> = dyn FnMut(&[u8]) -> Result<(), StorageError> + 'a;
 
 /// The records of one partition at `version`, from its segments and the write sets between their
 /// heights and that version's.
-pub(super) struct Rebuild<F> {
-    pub(super) layout: Layout,
-    pub(super) version: StateVersion,
+pub(crate) struct Rebuild<F> {
+    pub(crate) layout: Layout,
+    pub(crate) version: StateVersion,
     /// Returns the partition's encoded write set of a height.
-    pub(super) read_write_set: F,
+    pub(crate) read_write_set: F,
     /// Whether to refuse a wrong change although a later one replaces it.
-    pub(super) should_check_values: bool,
+    pub(crate) should_check_values: bool,
 }
 
 impl<E: From<StorageError>, F: FnMut(u64) -> Result<Bytes, E>> Rebuild<F> {
     /// Passes the records to `append_records`, and returns their root. `segments` must cover the partition
     /// in key order, and each must be within one stripe.
-    pub(super) fn write_records(
+    pub(crate) fn write_records(
         mut self,
         segments: impl Iterator<Item = Result<RangeRecords, E>>,
         append_records: &mut RecordSink<'_>,

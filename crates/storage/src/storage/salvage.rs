@@ -11,7 +11,6 @@ use crate::{
     error::Result,
     log::{Salvage, parse_segment_name},
     manifest::Manifest,
-    sealed::SealedFile,
 };
 
 /// Bound on the length of the result of [`Storage::find_lost_heights`].
@@ -51,10 +50,7 @@ impl Storage {
         if salvage == *previous {
             return Ok(());
         }
-        match salvage.is_empty() {
-            true => directory.remove_file(Salvage::NAME)?,
-            false => salvage.write_to(directory)?,
-        }
+        salvage.store_in(directory)?;
         // Before the files are removed, so that no read takes an expired block for a damaged one.
         let salvage = Arc::new(salvage);
         *self.salvage.lock() = salvage.clone();
@@ -124,26 +120,46 @@ impl Storage {
             && own.is_ok_and(|own| own.is_some_and(|own| own.is_compatible(header)))
     }
 
+    /// Lists the heights that the transfer of this state has skipped, and that a peer may retain. Does not block.
+    pub fn list_omitted_heights(&self) -> Vec<Range<u64>> {
+        self.get_salvage().list_omitted_heights()
+    }
+
+    /// Records that every peer has answered for the [omitted heights](Self::list_omitted_heights).
+    pub fn clear_omitted_heights(&self) -> Result<()> {
+        self.change_salvage(|salvage| {
+            salvage.clear_omitted_heights();
+            Ok(())
+        })
+    }
+
     /// Retains those of a peer's `blocks` that precede the log, are not retained yet, and whose headers
     /// equal this replica's. They expire like salvaged ones.
     pub fn add_old_blocks(&self, blocks: &[(BlockRecord, CommittedHeader)]) -> Result<()> {
+        self.change_salvage(|salvage| {
+            let needed = blocks.iter().filter(|(record, header)| {
+                record.version.height < self.get_block_heights().start
+                    && !salvage.contains_height(record.version.height)
+                    && self.is_own_block(record, header)
+            });
+            let mut records = Vec::from_iter(needed.map(|(record, _)| record));
+            records.sort_by_key(|record| record.version);
+            records.dedup_by_key(|record| record.version);
+            (records.chunk_by(|parent, child| parent.version == child.base_version))
+                .try_for_each(|records| salvage.add_pack(&self.context.directory, records))
+        })
+    }
+
+    /// Durably applies `change`, which may write the files that it lists.
+    fn change_salvage(&self, change: impl FnOnce(&mut Salvage) -> Result<()>) -> Result<()> {
         let _checkpoints = self.checkpoints.lock();
         let (directory, previous) = (&self.context.directory, self.get_salvage());
         self.guard_write(|| {
             let mut salvage = Salvage::clone(&previous);
-            for (record, header) in blocks {
-                let height = record.version.height;
-                if height < self.get_block_heights().start
-                    && !salvage.contains_height(height)
-                    && self.is_own_block(record, header)
-                {
-                    Salvage::write_block(directory, record)?;
-                    salvage.insert_restored(record);
-                }
-            }
+            change(&mut salvage)?;
             if salvage != *previous {
                 directory.sync_entries()?;
-                salvage.write_to(directory)?;
+                salvage.store_in(directory)?;
                 *self.salvage.lock() = salvage.into();
             }
             Ok(())

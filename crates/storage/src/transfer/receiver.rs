@@ -427,6 +427,10 @@ impl TransferReceiver {
                     last_header,
                 )?;
             }
+            // A source that has not answered may retain them.
+            let mut salvage = Salvage::load_from(&self.context.directory)?;
+            salvage.add_omitted_heights(first_height..retained_height);
+            salvage.write_to(&self.context.directory)?;
             phase.cursor.next_height = retained_height;
             return Ok(AcceptOutcome::Accepted);
         }

@@ -146,6 +146,51 @@ fn installation_is_atomic_through_a_power_loss_at_every_operation() {
 }
 
 #[test]
+fn rollback_is_atomic_through_a_power_loss_at_every_operation() {
+    let record = MembershipRecord::new(0, 9, VoterSet::new([0]));
+    for (mut setup, checkpoint_height) in [(create_setup(3), 5), (create_paged_setup(3), 12)] {
+        (
+            setup.options.retained_block_count,
+            setup.options.max_retained_bytes,
+        ) = (100, 1 << 30);
+        let original = create_marked_disk();
+        let replica = Replica::open_as(share_disk(&original), &setup).unwrap();
+        replica.commit_through(checkpoint_height).unwrap();
+        replica.complete_checkpoint();
+        replica.commit_through(14).unwrap();
+        let entries = [LogEntry::PromisedEpoch(9), create_record_entry(9)];
+        replica.0.storage.append(&entries, true).unwrap();
+        for operation_count in 0.. {
+            let disk = original.copy_contents();
+            let Recovered { storage, store, .. } =
+                Replica::open_as(share_disk(&disk), &setup).unwrap().0;
+            disk.fail_after(operation_count);
+            let result = storage
+                .prepare_rollback(&store, CHAIN.headers[9].header.version, derive_id(1))
+                .and_then(|receiver| storage.install_rollback(receiver, Some(record.clone())));
+            disk.lose_power(operation_count);
+            let recovered = Replica::open_as(share_disk(&disk), &setup).unwrap().0;
+            let is_installed = recovered.history_id == derive_id(1);
+            assert!(is_installed || result.is_err());
+            let expected = match is_installed {
+                true => (9, record.clone()),
+                false => (14, create_record(9)),
+            };
+            assert_eq!(
+                (recovered.committed.get_height(), recovered.record.unwrap()),
+                expected
+            );
+            assert_eq!(recovered.promised_epoch, 9);
+            assert_eq!(recovered.storage.get_block_heights().start, 1);
+            if result.is_ok() {
+                break;
+            }
+            assert!(operation_count < 1000, "{result:?}");
+        }
+    }
+}
+
+#[test]
 fn record_survives_truncation_checkpoints_and_a_replacement() {
     let (disk, replica) = create_replica(2);
     let entries = [

@@ -29,6 +29,10 @@ pub(super) struct LocalNodes {
 }
 
 impl LocalNodes {
+    pub(super) fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
     pub(super) fn new(cluster: Cluster, host: Option<String>) -> Self {
         Self::with_host_check(cluster, host, is_local_host)
     }

@@ -45,7 +45,7 @@ fn copy_directory(source: &Path, target: &Path) {
 impl Fixture {
     /// Runs `kiroa cluster ARGUMENTS`, and returns the nodes that it prints.
     #[track_caller]
-    pub(super) fn change_cluster(&mut self, arguments: &str) -> Vec<NodeId> {
+    pub(crate) fn change_cluster(&mut self, arguments: &str) -> Vec<NodeId> {
         let output = run_successfully(&mut self.create_command(&format!("cluster {arguments}")));
         self.cluster = Cluster::open(&self.cluster.directory).unwrap();
         let output = String::from_utf8(output).unwrap();

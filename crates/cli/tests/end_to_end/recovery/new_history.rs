@@ -419,3 +419,37 @@ fn up_follows_a_recovery_and_starts_the_excluded_replica_once_it_is_empty() {
     fixture.wait_until_healthy();
     assert_eq!(up.0.try_wait().unwrap(), None);
 }
+
+#[test]
+fn up_restarts_the_parent_of_a_split_once_it_is_empty() {
+    let mut fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(4);
+    // The children's hosts do not run, so the split stays in progress.
+    fixture.change_cluster("split --hosts 127.0.0.2,127.0.0.3,127.0.0.4");
+    fixture.wait_for_logged_header(REPLICAS[0], 4);
+    fixture
+        .supervisor
+        .kill_nodes(REPLICAS[1..].to_vec())
+        .unwrap();
+    fixture.recover_cluster("--accept-data-loss");
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let log_path = fixture.directory.path().join("up.log");
+    let mut command = fixture.create_command("up --host 127.0.0.1");
+    let _up = Process(
+        command
+            .stderr(fs::File::create(&log_path).unwrap())
+            .spawn()
+            .unwrap(),
+    );
+    wait_until("the absent parents have exited", || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.matches("a leaving replica exited").count() == 2
+    });
+    for &node in &REPLICAS[1..] {
+        let directory = fixture.cluster.get_data_directory(node);
+        fs::rename(directory, fixture.directory.path().join(node.to_string())).unwrap();
+    }
+    wait_until("the parent has copied a state", || {
+        fixture.read_metric(REPLICAS[2], "committed_height") == Some(4)
+    });
+}

@@ -71,6 +71,35 @@ fn election_with_an_empty_replica_stays_above_the_height_that_a_shard_or_standby
     }
 }
 
+#[test]
+fn child_of_an_unfinished_split_is_a_witness_for_an_export_a_recovery_and_an_election() {
+    let mut fixture = Fixture::start(
+        "dense",
+        "--shards 1 --partitions 1 --replicas 1 --coordinators 1",
+    );
+    fixture.submit_prefix(3);
+    let copy = fixture.stop_and_read_files(RESTORED);
+    // The other child never starts.
+    let child = fixture.change_cluster("split")[0];
+    fixture.supervisor.start_nodes([RESTORED, child]).unwrap();
+    fixture.submit_prefix(8);
+    fixture.wait_for_admission(child);
+    fixture.wait_for_logged_header(child, 8);
+    (fixture.supervisor)
+        .kill_nodes([SHARD, COORDINATORS[0], child])
+        .unwrap();
+    fixture.restart_with_files(RESTORED, &copy);
+    fixture.supervisor.start_nodes([SHARD, child]).unwrap();
+    wait_for_known_height(&fixture, child, 8);
+    let cause = "state-0-1000 knows that height 8 is committed";
+    let mut export = crate::fixture::create_command("snapshot export --dir");
+    export.arg(&fixture.cluster.directory).arg("--file");
+    assert_refused(export.arg(fixture.directory.path().join("snapshot")), cause);
+    assert_refused(&mut fixture.create_command("recover --yes"), cause);
+    fixture.supervisor.start_node(COORDINATORS[0]).unwrap();
+    fixture.wait_for_refusal(STALE_CAUSE);
+}
+
 /// Two of the three disks are faulty, and no node is left that has heard of the later blocks.
 #[test]
 fn old_disk_beside_an_empty_replica_or_in_a_recovery_is_refused_by_a_client_with_a_height() {

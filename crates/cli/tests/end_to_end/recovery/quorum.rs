@@ -274,11 +274,42 @@ fn export_ends_at_the_last_block_of_a_stale_survivor() {
         .unwrap();
     let mut export = create_export_command(&fixture);
     assert_refused(&mut export, "they end at height 5");
-    let mut recover = fixture.create_command("recover --yes --accept-data-loss");
-    assert_refused(&mut recover, "partition 1 ends at height 5");
+    assert_refused(
+        &mut fixture.create_command("recover --yes"),
+        "they end at height 5",
+    );
     let exported = ExportedFile::export_with(&fixture, "--accept-data-loss");
     assert_eq!(exported.get_height(), 5);
     exported.assert_import_continues(REPLICATED);
+}
+
+#[test]
+fn recovery_undoes_the_commits_that_the_survivor_of_another_partition_lacks_p3() {
+    let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2 --replicas 3");
+    let (survivor, lost_nodes) = (name_replica(1, 2), [0, 1].map(|it| name_replica(1, it)));
+    fixture.submit_prefix(4);
+    fixture.wait_for_logged_header(survivor, 4);
+    fixture.supervisor.kill_node(survivor).unwrap();
+    fixture.submit_prefix(8);
+    for replica in 0..3 {
+        fixture.wait_for_logged_header(name_replica(0, replica), 8);
+    }
+    fixture.supervisor.kill_nodes(lost_nodes).unwrap();
+    for node in lost_nodes {
+        fixture.restart_with_files(node, &super::Files::new());
+    }
+    fixture.supervisor.start_node(survivor).unwrap();
+    let (is_success, output) = run_recover(&fixture, "--yes --accept-data-loss", "");
+    assert!(
+        is_success && output.contains("starts at height 4."),
+        "{output}"
+    );
+    fixture.wait_until_healthy();
+    fixture.assert_height(4);
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    fixture.start_all_nodes();
+    fixture.assert_height(4);
+    fixture.submit_prefix(10);
 }
 
 /// Runs `kiroa recover` with `answer` as its input, and returns whether it succeeded and its output.
