@@ -9,8 +9,8 @@
 **Fix.** The promise needs only that every file is checked after the damage. A damaged segment is merged alone. For damage in the log, only the segments below the next
 log segment are merged, which is none if the block was only retained. Then passes over all files run without pacing until one finds nothing new.
 
-Files of another state have valid checksums. So a wrong `identity`, manifest, `extent`, salvage list or recent header still rewrites everything, and so does damage in the
-current log segment, which every segment needs.
+Files of another state have valid checksums. So a missing or replaced `identity`, manifest or salvage list, or a wrong `extent` or recent header, still rewrites everything, and so does damage in the
+current log segment, which every segment needs. A wrong checksum in one of the first three only rewrites that file (`repair_of_a_flipped_bit_in_a_small_file_replaces_no_segment`).
 
 **Wrong guess.** That the check could have the pace of a checkpoint. It holds the log, and at one step every 100 ms it took longer than the rewrite of a small state.
 

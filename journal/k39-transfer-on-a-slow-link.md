@@ -12,7 +12,11 @@
 | A reply that took long cancelled the early requests to its peer, which were then repeated. | Only a pause in its arrival does. |
 | The shards' path probes, 32 KiB each, took over half of the link. | A replica that answers 20 ms or more after a majority gets no probe for 16 times its delay, while a majority of the others is reachable. |
 
-**Still open.** One run after these fixes received 2.8 times the state. Two of six requests still timed out, for a cause that was not isolated, and nothing cancels their replies.
+**Fourth cause.** Runs still received 2.0 to 2.8 times the state. The bytes of each connection showed a second peer starting 250 ms after the first. A receiver sees only whole TLS records of 16 KiB,
+and the first report of a slow frame needs two. Beside the first probes that took over 400 ms, so the request timed out. Under protocol 7, a peer now announces a reply of that size in a
+small message, and the receiver allows it the pause of any transfer. Test: `large_reply_whose_first_bytes_are_late_is_not_requested_from_a_second_peer`.
+
+**What remains.** A peer that takes over 250 ms to build its first piece is still hedged, and nothing cancels the second reply. Later timeouts follow the measured latency.
 
 **Wrong guess.** The first two fixes left 4.3 times the bytes. The replica's own sent bytes, 8 MB of probe replies, showed the third cause.
 

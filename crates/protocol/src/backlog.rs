@@ -8,7 +8,7 @@ use kiroa_types::NodeId;
 use crate::Timestamp;
 
 /// A transfer without an acknowledgement or an arriving byte for this long has stopped.
-const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
+pub const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(1);
 
 /// The bulk data in transit on the link to one reachable peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -33,7 +33,7 @@ mod voter_answer;
 pub use assignment::{
     Assignment, Backup, BatchSummary, ChainAssignment, ChainForecast, SERIAL_SLICE, SlicePlacement,
 };
-pub use backlog::Backlogs;
+pub use backlog::{Backlogs, MAX_TRANSFER_PAUSE};
 pub use commit_lag::CommitLag;
 pub use control::{
     AdoptedBuild, HeartbeatId, LEADER_LEASE, Leadership, LiveAttempt, LiveAttempts,

@@ -37,6 +37,8 @@ use crate::{
 
 /// Bound on the number of requests that are served at once.
 const MAX_SERVED_REQUESTS: usize = 8;
+/// A receiver sees no part of a message before a whole TLS record, which has this size.
+const MIN_ANNOUNCED_BYTES: usize = 16 << 10;
 /// Bounds of the time for which a replica waits for the late contributions of a committed block.
 const MIN_FETCH_DELAY: Duration = Duration::from_millis(2);
 const MAX_FETCH_DELAY: Duration = Duration::from_millis(20);
@@ -65,6 +67,7 @@ pub(crate) enum CatchUpEvent {
 
 pub(crate) enum CatchUpAction {
     Send(NodeId, Box<Message>),
+    SendUnderProtocol7(NodeId, Box<Message>),
     Run(Box<dyn FnOnce() -> CatchUpEvent + Send>),
 }
 
@@ -311,6 +314,7 @@ impl CatchUp {
                     None => self.serve_peer(peer, id, target, body, state.as_deref()),
                 }
             }
+            Ok(CatchUpMessage::Sending { id }) => self.peers.record_sending(now, peer, id),
             Ok(CatchUpMessage::Delayed { id }) => self.peers.expire_request(now, peer, id),
             // P5: nothing is taken from a reply that this process did not ask for, not even its rules.
             Ok(CatchUpMessage::Reply { id, .. })
@@ -544,6 +548,11 @@ impl CatchUp {
                 // A new epoch may have replaced the uncommitted records under the job.
                 if epoch != self.epoch {
                     message = create_refusal(id);
+                }
+                if matches!(&*message, Message::CatchUp(bytes) if bytes.len() >= MIN_ANNOUNCED_BYTES)
+                {
+                    let announcement = Box::new(CatchUpMessage::Sending { id }.into());
+                    (self.actions).push(CatchUpAction::SendUnderProtocol7(peer, announcement));
                 }
                 self.actions.push(CatchUpAction::Send(peer, message));
                 return Ok(TransferProgress::None);

@@ -48,6 +48,10 @@ pub(super) enum CatchUpMessage {
         id: u64,
         state: PeerState,
     },
+    /// A large reply to request `id` follows, whose first bytes may take long. Needs protocol 7.
+    Sending {
+        id: u64,
+    },
 }
 
 /// The rules of the blocks that a reply may depend on.

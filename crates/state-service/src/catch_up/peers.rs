@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kiroa_protocol::{Backlogs, Backoff, Message, Timestamp};
+use kiroa_protocol::{Backlogs, Backoff, MAX_TRANSFER_PAUSE, Message, Timestamp};
 use kiroa_storage::TransferRequest;
 use kiroa_types::{HistoryId, NodeId, StateVersion};
 
@@ -119,6 +119,15 @@ impl Peers {
             .is_some_and(|request| (request.peer, request.id) == (peer, id))
         {
             self.fail_request(now, false);
+        }
+    }
+
+    /// Records that the reply to request `id` has left `peer`. Like any transfer, it may then pause.
+    pub(super) fn record_sending(&mut self, now: Timestamp, peer: NodeId, id: u64) {
+        if let Some(request) =
+            (self.outstanding.as_mut()).filter(|it| (it.peer, it.id) == (peer, id))
+        {
+            request.advanced_at = now + MAX_TRANSFER_PAUSE;
         }
     }
 

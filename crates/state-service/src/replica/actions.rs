@@ -139,6 +139,11 @@ impl Replica {
                 CatchUpAction::Run(job) => {
                     run_job(outbox, JobClass::Background, || Event::CatchUp(job()))
                 }
+                CatchUpAction::SendUnderProtocol7(peer, message) => {
+                    if outbox.get_protocol_version() >= 7 {
+                        outbox.send_message(peer, *message);
+                    }
+                }
                 CatchUpAction::Send(peer, message) => outbox.send_message(peer, *message),
             }
         }

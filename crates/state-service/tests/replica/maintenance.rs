@@ -357,6 +357,31 @@ fn refusals_do_not_count_as_received_bytes() {
 }
 
 #[test]
+fn large_reply_whose_first_bytes_are_late_is_not_requested_from_a_second_peer() {
+    let mut cluster = Cluster::create_stopped(3);
+    let storage = &mut cluster.options.storage;
+    (storage.step_bytes, storage.max_piece_bytes) = (1 << 20, 1 << 20);
+    (cluster.leader.counters).insert(
+        crate::leader::create_base_header().version,
+        (0..1000).collect(),
+    );
+    cluster.start_nodes();
+    let reply_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = reply_count.clone();
+    cluster.peer_filter = Box::new(move |_, message| {
+        let is_large = |it: &mut _| matches!(it, kiroa_protocol::Message::CatchUp(bytes) if bytes.len() > 16 << 10);
+        counter.set(counter.get() + u32::from(message.take_if(is_large).is_some()));
+    });
+    cluster.nodes[2].disk.wipe_contents();
+    cluster.restart_node(2);
+    cluster.run_heartbeats(1000);
+    assert_eq!(reply_count.get(), 1);
+    cluster.peer_filter = Box::new(|_, _| ());
+    cluster.run_heartbeats(2000);
+    cluster.assert_current(2);
+}
+
+#[test]
 fn repeated_request_for_a_slow_piece_starts_no_second_job() {
     let mut cluster = Cluster::create_voting(3);
     cluster.commit_blocks(3);

@@ -6,7 +6,7 @@
 //! file in which it is found, so a [`FileCheck`] then reads all files.
 //!
 //! Files that were replaced by those of another state pass that check. So if a file that identifies the
-//! state is wrong, a repair continues the log in a new segment, logs the uncommitted blocks again, and
+//! state is missing or has other valid content, a repair continues the log in a new segment, logs the uncommitted blocks again, and
 //! merges every segment.
 
 use std::sync::atomic::Ordering::SeqCst;
@@ -171,10 +171,10 @@ impl Storage {
     /// Requests a repair if a file that a start needs is missing, short, or small and wrong.
     pub(super) fn check_required_files(&self, checkpoints: &Checkpoints) -> Result<()> {
         self.guard_write(|| self.appender.lock().writer.reject_longer_log())?;
-        for name in self.restore_small_files(checkpoints)? {
+        for (name, site) in self.restore_small_files(checkpoints)? {
             let path = self.context.directory.get_path();
             let cause = format!("{path}/{name} was damaged, and other files may be too");
-            self.report_damage(DamageSite::Directory, cause);
+            self.report_damage(site, cause);
         }
         // A repair ends with that check, and damage that it has not yet removed must not restart it.
         let is_repair_pending = self.damage.lock().repair.is_some();
@@ -216,8 +216,12 @@ impl Storage {
         Ok(())
     }
 
-    /// Rewrites the small files that differ from their content in memory, and returns their names.
-    fn restore_small_files(&self, checkpoints: &Checkpoints) -> Result<Vec<&'static str>> {
+    /// Rewrites the small files that differ from their content in memory, and returns their names
+    /// with the extent of the damage.
+    fn restore_small_files(
+        &self,
+        checkpoints: &Checkpoints,
+    ) -> Result<Vec<(&'static str, DamageSite)>> {
         let salvage = self.get_salvage();
         let results = [
             (
@@ -230,30 +234,44 @@ impl Storage {
             ),
             (
                 Salvage::NAME,
-                !salvage.is_empty() && self.restore_sealed_file(&*salvage)?,
+                (!salvage.is_empty())
+                    .then(|| self.restore_sealed_file(&*salvage))
+                    .transpose()?
+                    .flatten(),
             ),
-            (LogExtent::NAME, self.restore_extent()?),
+            (
+                LogExtent::NAME,
+                self.restore_extent()?.then_some(DamageSite::Directory),
+            ),
             (
                 HEADER_FILE_NAME,
-                self.restore_headers(&checkpoints.required_headers)?,
+                self.restore_headers(&checkpoints.required_headers)?
+                    .then_some(DamageSite::Directory),
             ),
         ];
-        let restored = results.into_iter().filter(|(_, is_restored)| *is_restored);
-        Ok(restored.map(|(name, _)| name).collect())
+        Ok(results
+            .into_iter()
+            .filter_map(|(name, site)| Some((name, site?)))
+            .collect())
     }
 
-    fn restore_sealed_file<T: SealedFile + PartialEq>(&self, expected: &T) -> Result<bool> {
+    fn restore_sealed_file<T: SealedFile + PartialEq>(
+        &self,
+        expected: &T,
+    ) -> Result<Option<DamageSite>> {
         let directory = &self.context.directory;
-        match directory
+        let site = match directory
             .evict_file(T::NAME)
             .and_then(|()| T::read_from(directory))
         {
-            Ok(Some(stored)) if stored == *expected => Ok(false),
-            Err(error) if !error.is_unreadable() => Err(error),
-            _ => self
-                .guard_write(|| expected.write_to(directory))
-                .map(|()| true),
-        }
+            Ok(Some(stored)) if stored == *expected => return Ok(None),
+            Err(error) if !error.is_unreadable() => return Err(error),
+            // A wrong checksum is no sign of another state.
+            Err(_) => DamageSite::Replaced,
+            Ok(_) => DamageSite::Directory,
+        };
+        self.guard_write(|| expected.write_to(directory))?;
+        Ok(Some(site))
     }
 
     fn restore_extent(&self) -> Result<bool> {

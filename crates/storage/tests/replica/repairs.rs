@@ -76,6 +76,17 @@ fn repair_of_a_segment_file_replaces_no_other() {
 }
 
 #[test]
+fn repair_of_a_flipped_bit_in_a_small_file_replaces_no_segment() {
+    for name in ["manifest", "identity"] {
+        let (disk, replica) = create_retaining_replica();
+        replica.complete_checkpoint();
+        disk.corrupt_bit(name, 100);
+        run_scrub_pass(&replica).unwrap();
+        assert_eq!(count_replaced_segments(&disk, &replica), 0);
+    }
+}
+
+#[test]
 fn repair_of_a_block_that_no_segment_needs_replaces_no_segment() {
     let (disk, replica) = create_retaining_replica();
     replica.complete_checkpoint();
