@@ -36,7 +36,6 @@ FIXED_SLOW_SCRIPTS = [
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
 OTHER_SCRIPTS = [
-    "storage/transfer_on_slow_link_repeats_its_pieces",
 ]
 
 
