@@ -7,7 +7,7 @@ A model that wrote none of the changes compared each test with its earlier form.
 | test | now | what is still missing |
 |---|---|---|
 | faults near peak load | `test_faults_at_peak_throughput_change_no_root_and_stop_no_block` has the same layout, block size and nine faults. Four blocks are always pending, so no interval is derived from a measurement, and each fault lasts eight blocks instead of a time. Every root is compared, and the test has one accepted ending. | The queries and the memory check of `kiroa chaos`. They and the latency limit run with `-m benchmark`. |
-| elections under unpaced whole blocks | It was an expected failure that could not fail. The simulator's `unpaced_whole_blocks_cause_no_election` is in CI, and the process test is back as a benchmark that must pass. | The simulator has no client that competes for the cores. |
+| elections under unpaced whole blocks | It was an expected failure that could not fail. The simulator's `unpaced_whole_blocks_cause_no_election` is in CI, and the process test is back as a benchmark with a bound of 6 elections. | With all 14 nodes and the client on 2 cores of a loaded machine, 3 of 4 runs had an election, so its known issue is back too. In the inspected run, the leader reported 241 ms and its standby 9 ms. It was not run on idle cores. |
 | 16 interleaved streams | With a `request_timeout` of 10 minutes the defect is a deadlock, so CI detects it as before. The limit of 5 s failed on slow hosts, and is now the benchmark `test_waiting_streams_commit_within_the_default_request_timeout`. | CI does not bound that time. |
 
 ## The failure detector
@@ -61,7 +61,13 @@ These verdicts come from reading the ports and their descriptions.
 | the two tests of a sole voter during an increase | Right. They required [the election that lost blocks](k-old-disk-during-an-increase.md). |
 | the tests that pass `--rules 1` | Right. Without a trusted schedule the commands must refuse, and `backup/schedule.rs` tests the selection. |
 | the repair from an older copy | It also runs for one segment. |
+| the restart after a repair of deleted segments | A test of the storage has retained blocks, and ends the repair after each step of the pass. |
 | `send_query` | Only the lookup that finds damage may cause a status. |
 | an output above the limit | A test has one above the pool's capacity. |
 | the bounds of opened keys and fetched records | Both tests also reach `MAX_PENDING_BYTES` or `MAX_QUEUED_BYTES`. |
 | the S3 server | One command loads the system's certificates. |
+
+## Planted defects
+
+Seven of the 146 no longer applied, and were ported. A serial job whose result reaches a later chain is new. That one, the defects of the rules schedule, the stored divergence, the files beside
+unverified peers and the export's quorum, and six of the ported ones fail their named tests. They were applied by hand, in two builds. The ported `blocks commit during the pause` and the others were not run.

@@ -36,5 +36,4 @@ the quorum rule. Three tests of the block log are [strict again](n-block-log-rec
 | test | verdict |
 |---|---|
 | the simulator's excuse for an exit after a read failure | As strict, but it still excuses the exit when a healthy peer has the range. |
-| `sole_replica_restarts_as_soon_as_deleted_segments_are_reported_as_repaired` | Narrower. With `retained_block_count=0`, it no longer restarts with salvaged blocks in deleted files. |
 | `committed_outputs_yield_...` | As strict for the new rule, but it calls `evict_outputs` itself, and uncommitted outputs have no bound in bytes. |

@@ -102,6 +102,41 @@ fn power_loss_at_every_operation_of_a_repair_leaves_the_damage_or_every_other_bl
     }
 }
 
+/// The repair can end before the pass has seen every deleted segment.
+#[test]
+fn replica_with_retained_blocks_restarts_as_soon_as_deleted_segments_are_repaired() {
+    let mut restart_count = 0;
+    for step_count in 1.. {
+        let disk = create_marked_disk();
+        let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+        replica.commit_through(40).unwrap();
+        let Recovered { storage, store, .. } = &replica.0;
+        storage.append(&[], true).unwrap();
+        let mut names = Vec::from_iter(disk.export_files().into_keys());
+        names.retain(|name| name.starts_with("log-"));
+        assert!(names.len() > 4, "{names:?}");
+        for name in names.iter().step_by(2) {
+            disk.remove_file(name).unwrap();
+        }
+        let cursor = (0..step_count).try_fold(ScrubCursor::default(), |cursor, _| {
+            storage.step_scrub(cursor).unwrap()
+        });
+        if !storage.list_damage().is_empty() {
+            while storage.is_checkpoint_due() {
+                storage.step_checkpoint(store).unwrap();
+            }
+            assert_eq!(storage.list_damage(), [""; 0]);
+            let replica = Replica::open_with(share_disk(&disk), &create_options()).unwrap();
+            assert_eq!(replica.get_height(), 40);
+            restart_count += 1;
+        }
+        if cursor.is_none() {
+            break;
+        }
+    }
+    assert!(restart_count > 1);
+}
+
 #[test]
 fn read_error_in_the_list_fails_the_start_and_removes_no_block() {
     let (disk, replica) = create_damaged_replica();
