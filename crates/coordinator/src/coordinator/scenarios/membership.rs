@@ -565,6 +565,7 @@ fn start_with_empty_voter() -> Fixture {
     fixture.run_milliseconds(2200);
     fixture.start_replicas(".e.");
     fixture.lagging.insert(1);
+    fixture.run_milliseconds(200);
     fixture.disconnected.clear();
     fixture
 }
