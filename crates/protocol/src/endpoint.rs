@@ -119,7 +119,7 @@ impl<M: Machine> Endpoint<M> {
         for (peer, _) in self.links.extract_if(.., |peer, _| !peers.contains(peer)) {
             self.link_deadlines.set_deadline(peer, None);
             self.backlogs.set_backlog(peer, Default::default());
-            self.context.relays.set_usable(peer, false);
+            self.context.relays.remove_peer(peer);
         }
         self.are_peers_named = true;
         peers.iter().for_each(|&peer| self.add_peer(peer));
@@ -160,7 +160,7 @@ impl<M: Machine> Endpoint<M> {
                 peer,
                 Link::new(peer, self.first_sequence + offset, &self.context.options),
             );
-            self.context.relays.set_usable(peer, true);
+            self.context.relays.update_peer(peer, true, true);
         }
     }
 
@@ -318,8 +318,8 @@ impl<M: Machine> Endpoint<M> {
         let result = update(link, &mut self.context);
         self.link_deadlines.set_deadline(peer, link.poll_timeout());
         self.backlogs.set_backlog(peer, link.describe_backlog());
-        if link.is_direct() != was_direct {
-            self.context.relays.set_usable(peer, !was_direct);
+        if (link.is_reachable(), link.is_direct()) != (was_reachable, was_direct) {
+            (self.context.relays).update_peer(peer, link.is_reachable(), link.is_direct());
         }
         self.dirty_peers.insert(peer);
         if link.is_reachable() != was_reachable {

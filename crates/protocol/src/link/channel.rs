@@ -350,13 +350,22 @@ impl Channel {
     }
 
     pub(super) fn send_probe(&mut self, now: Timestamp, route: Route, counters: &mut LinkCounters) {
+        self.send_padded_probe(now, route, Bytes::new(), counters);
+    }
+
+    pub(super) fn send_padded_probe(
+        &mut self,
+        now: Timestamp,
+        route: Route,
+        padding: Bytes,
+        counters: &mut LinkCounters,
+    ) {
         counters.probes += 1;
-        self.send_frame(
-            now,
-            route,
-            Frame::default(),
-            Content::Probe { is_return: false },
-        );
+        let frame = Frame {
+            padding,
+            ..Frame::default()
+        };
+        self.send_frame(now, route, frame, Content::Probe { is_return: false });
     }
 
     /// Probes the current relay and then the direct route, and returns the latter's sequence.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::{Candidate, MAX_COMPARISON_INTERVAL, Sender};
 use crate::{
     Connection::{self, Bulk, Control},
@@ -31,10 +33,15 @@ impl Sender {
         let elapsed = now.saturating_sub(frame.sent_at);
         let margin = (waited.min(elapsed * 4 + context.options.probe_delay * 2))
             .max(context.options.probe_delay);
+        // The lateness of a relayed route may be that of its relay, and must not excuse that route.
+        let lag = match self.get_route(Control) {
+            Route::Direct => self.get_lag(context),
+            Route::Relay(_) => context.timer_lag,
+        };
         let candidate = Candidate {
             route: frame.route,
             probe_sequence: frame.sequence,
-            due_at: now + margin + self.get_lag(context),
+            due_at: now + margin + lag,
         };
         let is_bulk_waiting = self.is_overdue(now, Bulk, context)
             && frame.route != self.get_flow(Bulk).channel.describe_oldest_payload().0;
@@ -116,7 +123,8 @@ impl Sender {
     }
 
     /// Probes the routes in use, the direct route and two relays. The second is a coordinator if an
-    /// earlier comparison is still undecided.
+    /// earlier comparison is still undecided. A link whose relay is late searches further, with
+    /// probes that also test the rate.
     pub(super) fn compare_routes(&mut self, now: Timestamp, context: &mut LinkContext) {
         self.next_comparison_at = now
             + (self.comparison_backoff).compute_delay(MAX_PROBE_INTERVAL, MAX_COMPARISON_INTERVAL);
@@ -127,8 +135,25 @@ impl Sender {
         ];
         let relays = kinds.map(|is_last_resort| self.choose_relay(is_last_resort?, context));
         let bulk_route = self.get_flow(Bulk).channel.describe_oldest_payload().0;
-        let routes = [bulk_route, Route::Direct].into_iter();
-        self.probe_routes(now, routes.chain(relays.into_iter().flatten()), context);
+        let mut relays = Vec::from_iter(relays.into_iter().flatten());
+        let route = self.get_route(Control);
+        // The lateness of an overloaded node's routes says nothing about the relays.
+        if route == Route::Direct || self.unresponsive_since.is_some() || !context.is_punctual() {
+            let routes = [bulk_route, Route::Direct].into_iter();
+            return self.probe_routes(now, routes.chain(relays), context);
+        }
+        relays.extend(
+            (context.relays).list_routes_through_relayed_peers(self.peer, self.relay_index),
+        );
+        relays.retain(|it| ![route, bulk_route].contains(it));
+        relays.dedup();
+        self.probe_routes(now, [bulk_route, Route::Direct], context);
+        // An empty probe would prefer an idle relay with a low rate to one with a small delay.
+        let padding = Bytes::from(vec![0; context.options.max_control_bytes]);
+        for relay in relays {
+            let channel = &mut self.get_flow_mut(Control).channel;
+            channel.send_padded_probe(now, relay, padding.clone(), &mut context.counters);
+        }
     }
 
     pub(super) fn try_candidate(
