@@ -59,4 +59,10 @@ partition's two remaining replicas ran on a host that stole its time.
   On separate machines it made one block late, by 83 ms.
 - A zone whose replicas do not cover every partition still costs the lease.
 - In the simulator, one pause of 150 ms ends a leader's epoch in 5 of 8 seeds, through the older rule for a slow leader: the two rounds after the pause report it as latency.
-  That was found here and not changed.
+  [That is fixed](one-pause-deposes-a-leader.md).
+
+## A census that the leader never answers
+
+Reading suggested that such a census makes the standby ignore a later reset of the leader's connection, because `handle_reachability` takes it for the timeout of the request.
+It did not occur in 56 seeds of `margin_does_not_delay_the_takeover_from_a_crashed_leader_after_an_outage_of_the_standby`, so nothing changed. The probable reason is that the end of the outage starts another census.
+A reset is still not reported while the link already counts the leader as unreachable. That costs at most the margin.

@@ -206,10 +206,17 @@ impl Coordinator {
         let load = self.get_load();
         self.replicas
             .extend_response_timeout(load.compute_status_margin());
-        let latency = self
-            .measure_latency()
-            .max(answer_latency.max(load.last_round_latency))
-            .saturating_sub(load.queue_delay);
+        let [latency, sustained_latency] =
+            [answer_latency.max(load.last_round_latency), Duration::ZERO].map(|it| {
+                self.measure_latency()
+                    .max(it)
+                    .saturating_sub(load.queue_delay)
+            });
+        // A standby needs two slow intervals. An extra round is no sample and postpones the next
+        // one, which would let one pause count for that long.
+        if self.election.is_leading() && latency > sustained_latency + TIMING.noise_floor {
+            (self.heartbeats).schedule_round(load.last_round_at + TIMING.heartbeat_interval);
+        }
         self.election.record_latency(self.now, latency);
         latency
     }

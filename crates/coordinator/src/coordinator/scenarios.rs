@@ -5,6 +5,7 @@ mod divergence;
 mod elections;
 mod membership;
 mod progress;
+mod takeovers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -178,6 +179,7 @@ impl Fixture {
         let is_connected = !self.disconnected.contains(&replica);
         let status = self.statuses.get_mut(&node).filter(|_| is_connected)?;
         (status.heartbeat, status.sequence) = (heartbeat.id, status.sequence + 1);
+        status.leader_latency = heartbeat.latency;
         let epoch = match &heartbeat.phase {
             _ if status.voting_status == VotingStatus::Loading => 0,
             Phase::Probe { .. } | Phase::Retire => 0,
@@ -227,6 +229,7 @@ impl Fixture {
                         stored_commit: witness.stored_commit,
                     })
             }
+            Message::PathProbe(_) => self.witnesses.contains_key(&node).then_some(message),
             Message::ShardHeartbeat {
                 partitions,
                 live_attempts,

@@ -42,6 +42,8 @@ pub(crate) struct Load {
     pub(crate) round_latency: Duration,
     /// That time for the last round alone.
     pub(crate) last_round_latency: Duration,
+    /// When that round was sampled.
+    pub(crate) last_round_at: Timestamp,
     /// The latency of a leader that its recent blocks explain.
     pub(crate) queue_delay: Duration,
 }
@@ -136,11 +138,7 @@ impl LoadEstimator {
         pending_bytes: usize,
         executed_bytes: u64,
     ) {
-        let elapsed = now
-            - self
-                .rounds
-                .back()
-                .map_or(Timestamp::ZERO, |&(time, _)| time);
+        let elapsed = now - self.get_last_round_time();
         if elapsed < TIMING.heartbeat_interval * 3 / 4 {
             return;
         }
@@ -160,6 +158,10 @@ impl LoadEstimator {
             executed_bytes - std::mem::replace(&mut self.executed_bytes, executed_bytes);
         self.recent_bytes = (self.recent_bytes as f64 * decay) as usize + new_bytes as usize;
         self.pending_bytes = pending_bytes;
+    }
+
+    fn get_last_round_time(&self) -> Timestamp {
+        (self.rounds.back()).map_or(Timestamp::ZERO, |&(time, _)| time)
     }
 
     pub(super) fn get_load(&self, now: Timestamp) -> Load {
@@ -189,6 +191,7 @@ impl LoadEstimator {
             sustained_lag: self.sustained_lag,
             round_latency: (latencies.sum::<Duration>() - slowest) / 3,
             last_round_latency: self.round_latencies[0],
+            last_round_at: self.get_last_round_time(),
             queue_delay: match self.is_bypassed && self.recent_bytes > 0 {
                 // Only summaries, plans and receipts use this node's link.
                 true => queue_delay.min(TIMING.answer_timeout),

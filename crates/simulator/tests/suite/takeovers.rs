@@ -48,6 +48,19 @@ fn failed_leader_is_replaced_within_2_seconds_under_sustained_lag() {
     }
 }
 
+/// The standby's request to the leader expires during the outage, so that census never completes.
+#[test]
+fn margin_does_not_delay_the_takeover_from_a_crashed_leader_after_an_outage_of_the_standby() {
+    let outage = FaultKind::affect_links(NodeSet::All, FrameFilter::All, FrameAction::Drop);
+    let crash = FaultKind::Crash(DiskOutcome::Intact);
+    let faults = vec![
+        create_fault(2500..5000, STANDBY, outage),
+        create_fault(6000..PHASE_DURATION_MS, LEADER, crash),
+    ];
+    let scenario = build_lagging_scenario(faults, 2000, millis(700));
+    assert_scenario_passes(scenario, &["check.cadence_under_faults"]);
+}
+
 /// The leader crashes whenever it has dispatched a block, and restarts within its lease.
 #[test]
 fn crash_looping_leader_is_replaced_by_a_standby_that_lags_or_once_did() {
@@ -178,6 +191,15 @@ fn leader_stays_when_the_zone_of_its_standby_or_a_third_one_is_lost_and_returns(
         let fault = mute_zone(2000..2000 + duration_ms, zone);
         assert_eq!(count_takeovers(build_paced_scenario(vec![fault])), 0);
     }
+}
+
+#[test]
+fn leader_stays_after_one_pause_that_is_shorter_than_its_lease() {
+    let takeover_counts = [150, 190].map(|duration_ms| {
+        let pause = create_fault(2000..2000 + duration_ms, LEADER, FaultKind::Pause);
+        count_takeovers(build_paced_scenario(vec![pause]))
+    });
+    assert_eq!(takeover_counts, [0; 2]);
 }
 
 /// Each node disconnects a removed standby at its own time, within `skew_ms`. The standby can thus
