@@ -78,5 +78,5 @@ changed message. The 11,000 seeds since `9d126483` need no wider exception.
 
 | seed | symptom | diagnosis |
 |---|---|---|
-| 90005878 | A block misses 300 ms. | The client reaches neither the slice's host nor its backup. It is a known issue, and does not involve replication. |
+| 90005878 | A block misses 300 ms. | The client reaches neither the slice's host nor its backup. It is [fixed](k58-k60-cadence-cases.md), and did not involve replication. |
 | 91013681 | A query gets `not_retained`, although one voter was not asked. | Probably: the leader's older `cluster.toml` lacks that voter, and `find_refusal` counts only configured replicas. |

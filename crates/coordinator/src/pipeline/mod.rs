@@ -461,6 +461,9 @@ impl Pipeline {
                     .record_execution(now, pending_count, context.is_overloaded());
                 let round_trip = context.get_load().round_latency;
                 self.placer.record_block(attempt, round_trip, &self.options);
+                if session.block().source == RunSource::Sender {
+                    self.placer.record_uploads(attempt);
+                }
                 let latencies = attempt.measure_latencies(now);
                 let detector = context.health.detector_mut();
                 if !attempt.assignment().backups.is_empty() {

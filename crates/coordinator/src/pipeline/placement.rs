@@ -1,9 +1,9 @@
 //! The shard of each slice, and how its run gets there.
 
-use std::time::Duration;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kiroa_protocol::{
-    Assignment, BlockRun, Message, Outbox, RunScheduler, SlicePlacement,
+    Assignment, BlockRun, Message, Outbox, RunScheduler, SlicePlacement, Timestamp,
     api::{ApiError, Placement, RunRequest, RunSource, SubmittedBlock},
 };
 use kiroa_types::NodeId;
@@ -29,6 +29,8 @@ pub(super) struct Placer {
     next_request_id: u64,
     capacity_estimator: CapacityEstimator,
     published: Placement,
+    /// By shard, the start of the last executed attempt for which a sender's run reached it.
+    upload_times: BTreeMap<u16, Timestamp>,
 }
 
 impl Placer {
@@ -58,6 +60,12 @@ impl Placer {
     ) {
         let samples = attempt.list_transaction_times(options.min_slice_transactions);
         self.capacity_estimator.record_block(&samples, round_trip);
+    }
+
+    /// Records the shards that the sender of the executed `attempt` has reached.
+    pub(super) fn record_uploads(&mut self, attempt: &Attempt) {
+        let shards = (0..attempt.live().slice_count).flat_map(|it| attempt.iter_run_holders(it));
+        (self.upload_times).extend(shards.map(|shard| (shard, attempt.started_at())));
     }
 
     pub(super) fn record_stolen_time(&mut self, shard: u16, percent: u16) {
@@ -184,7 +192,8 @@ impl Placer {
     }
 
     /// Chooses another host for `slice`: a selected shard that is not `excluded`, preferably one
-    /// that has shown progress on this attempt and has no backup yet.
+    /// that has shown progress on this attempt and has no backup yet, or else one that a sender has
+    /// reached last. No probe tests the link from a sender to a shard.
     pub(super) fn choose_backup_shard(
         &mut self,
         attempt: &Attempt,
@@ -200,7 +209,9 @@ impl Placer {
         };
         let get_rank = |&shard: &u16| {
             let backups = assignment.backups.iter().filter(|it| it.shard == shard);
-            (backups.count(), !attempt.has_summary_from(shard))
+            let is_unproven = !attempt.has_summary_from(shard);
+            let upload_time = self.upload_times.get(&shard).filter(|_| is_unproven);
+            (backups.count(), is_unproven, Reverse(upload_time.copied()))
         };
         let candidates = selection.shards.iter().filter(is_candidate);
         let best_rank = candidates.clone().map(get_rank).min()?;

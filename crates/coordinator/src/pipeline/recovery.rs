@@ -144,6 +144,7 @@ impl Recovery {
             let poll = self.advance_poll(
                 &id,
                 delaying.and_then(|it| attempts.get(&it.id())),
+                sessions.iter().filter_map(|it| attempts.get(&it.id())),
                 revision,
                 context,
             );
@@ -222,7 +223,7 @@ impl Recovery {
         let max_start = repair
             .context
             .now
-            .saturating_sub(self.monitor.get_min_duration() * 2);
+            .saturating_sub(self.monitor.get_min_duration());
         for session in sessions.iter() {
             let attempt = repair.attempts.get(&session.id());
             if attempt.is_some_and(|it| it.started_at() <= max_start) {
@@ -293,12 +294,13 @@ impl Recovery {
         }
     }
 
-    /// Polls the shards of the `delaying` attempt if `session` is overdue.
-    /// Returns the revision of a poll that has ended.
-    fn advance_poll(
+    /// Polls the shards of the `delaying` attempt if `session` is overdue. If that attempt may lack
+    /// a run, so may the other `live_attempts`. Returns the revision of a poll that has ended.
+    fn advance_poll<'a>(
         &mut self,
         session: &SessionId,
         delaying: Option<&Attempt>,
+        live_attempts: impl Iterator<Item = &'a Attempt>,
         revision: u64,
         context: &mut PipelineContext<'_>,
     ) -> Option<u64> {
@@ -309,6 +311,11 @@ impl Recovery {
         let Some(revision) = watch.get_poll_revision() else {
             watch.start_poll(context.now, tolerance, revision);
             self.polled_shards.extend(shards);
+            if delaying.is_some_and(|it| !it.has_all_runs()) {
+                // Small blocks share no shard, and each would wait for a poll of its own.
+                let incomplete = live_attempts.filter(|it| !it.has_all_runs());
+                (self.polled_shards).extend(incomplete.flat_map(Attempt::list_shards));
+            }
             context.health.detector_mut().request_probes();
             context.heartbeats.schedule_round(context.now);
             return None;

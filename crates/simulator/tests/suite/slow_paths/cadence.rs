@@ -7,7 +7,7 @@ use std::time::Duration;
 use kiroa_simulator::{
     Fault, FaultKind,
     FrameAction::{self, Delay, Drop, LimitRate},
-    FrameFilter, LatencyLimit, NodeSet, Phase, Scenario, TrafficProfile, Workload,
+    FrameFilter, LatencyLimit, NodeSet, Phase, Scenario, TrafficProfile, Workload, run_scenario,
 };
 use kiroa_types::{
     NodeId::{self, Coordinator, Shard},
@@ -268,10 +268,9 @@ fn slow_shard_with_a_paused_backup_delays_no_block() {
     assert_seeds_pass(scenario, 1000);
 }
 
-/// A known issue; see docs/known-issues.md. Seed 90005878 at `5b34f5b`: small blocks use few shards, so
+/// Seed 90005878 at `5b34f5b`: small blocks use few shards, so
 /// the client finds only late that it reaches neither a slice's first host nor its backup.
 #[test]
-#[should_panic(expected = "within the known bound: cadence")]
 fn run_reaches_a_slice_in_time_if_the_client_is_cut_from_its_host_and_its_backup() {
     let mut scenario = build_scenario(build_topology(1, 8, 1, 1), &[]);
     let shards = NodeSet::List(Vec::from_iter((0..4).map(Shard)));
@@ -288,7 +287,7 @@ fn run_reaches_a_slice_in_time_if_the_client_is_cut_from_its_host_and_its_backup
     (scenario.client.interval, scenario.client.window) = (millis(100), 8);
     scenario.client.forwarding_probability = 0.5;
     scenario.client.upload_probability = 0.5;
-    assert_no_known_delay(scenario, 0..2000, millis(600));
+    assert_seeds_pass(scenario, 1000);
 }
 
 /// Seed 54013242 at `a83484bb`: after an outage, a read by digest overtakes its keys. The only replica
@@ -309,11 +308,9 @@ fn read_is_repeated_at_once_if_the_only_replica_lacks_its_stored_keys() {
     assert_seeds_pass(scenario, 200);
 }
 
-/// A known issue; see docs/known-issues.md. The faults of seed 54002318 at `a83484bb`. In that seed,
-/// heartbeats reach replica 0 through a link of 100 kbit/s, and shard 1 finds no route to replica 1.
-#[test]
-#[should_panic(expected = "within the known bound: cadence")]
-fn blocks_commit_in_time_if_most_routes_to_two_replicas_are_slow() {
+/// The faults of seed 54002318 at `a83484bb`. The leader's only good relay to replica 0 is shard 1,
+/// which it reaches 25 ms late. The other has 100 kbit/s, and answers empty probes sooner.
+fn build_slow_routes_scenario() -> Scenario {
     let [first, second, third] = [0, 1, 2].map(|replica| name_replica(0, replica));
     let others = [0, 1, 2].map(|replica| name_replica(1, replica));
     let links = [
@@ -347,5 +344,22 @@ fn blocks_commit_in_time_if_most_routes_to_two_replicas_are_slow() {
     scenario.options.coordinator.min_slice_transactions = 3;
     scenario.client.speculation_probability = 0.3;
     scenario.client.upload_probability = 1.0;
-    assert_no_known_delay(scenario, 0..2000, millis(1500));
+    scenario
+}
+
+#[test]
+fn link_leaves_a_relay_with_a_low_rate_in_nearly_all_runs() {
+    let mut scenario = build_slow_routes_scenario();
+    let late_seeds = Vec::from_iter((0..50).filter(|&seed| {
+        scenario.seed = seed;
+        run_scenario(&scenario).violation.is_some()
+    }));
+    assert!(late_seeds.len() <= 2, "{late_seeds:?}");
+}
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "within the known bound: cadence")]
+fn blocks_commit_in_time_if_most_routes_to_two_replicas_are_slow() {
+    assert_no_known_delay(build_slow_routes_scenario(), 0..2000, millis(1500));
 }
