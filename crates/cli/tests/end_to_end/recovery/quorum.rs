@@ -294,11 +294,18 @@ fn recovery_undoes_the_commits_that_the_survivor_of_another_partition_lacks_p3()
     for replica in 0..3 {
         fixture.wait_for_logged_header(name_replica(0, replica), 8);
     }
-    fixture.supervisor.kill_nodes(lost_nodes).unwrap();
+    // A running shard would still deliver its queued outputs to the survivor.
+    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
     for node in lost_nodes {
-        fixture.restart_with_files(node, &super::Files::new());
+        fixture.stop_and_replace_files(node, &super::Files::new());
     }
-    fixture.supervisor.start_node(survivor).unwrap();
+    let nodes = fixture.list_nodes();
+    fixture.supervisor.start_nodes(nodes).unwrap();
+    for node in [survivor, name_replica(0, 0)] {
+        wait_until("the replica has loaded its disk", || {
+            fixture.read_metric(node, "committed_height") >= Some(4)
+        });
+    }
     let (is_success, output) = run_recover(&fixture, "--yes --accept-data-loss", "");
     assert!(
         is_success && output.contains("starts at height 4."),
