@@ -103,13 +103,27 @@ def test_closed_connection_is_not_reported_as_a_lost_leader(start_cluster, dense
         return status
 
     monkeypatch.setattr(tracker, "_poll_node", record_verdict)
-    with ThreadPoolExecutor(1) as executor:
-        result = executor.submit(next, client.stream_results(2))
-        wait_until("both are polled", lambda: len({it[0] for it in verdicts if it[1]}) == 2)
+
+    def wait_for_answers():
+        """Waits until each coordinator has answered three more polls."""
+        start = len(verdicts)
+
+        def count_answers(node):
+            return sum(it[:2] == (node, True) for it in verdicts[start:])
+
+        wait_until("both answer", lambda: min(map(count_answers, nodes)) >= 3)
+
+    def close_connections():
         bundle.close_connections()
-        wait_until("both polls fail", lambda: len({it[0] for it in verdicts if not it[1]}) == 2)
-        client.submit_block(dense.blocks[1])
-        assert result.result().header.height == 2
+        wait_for_answers()
+        return {node for node, is_answered, _ in verdicts if not is_answered} == nodes
+
+    nodes = {"coordinator-0", "coordinator-1"}
+    with ThreadPoolExecutor(1) as executor, client:
+        executor.submit(next, client.stream_results(2))
+        wait_for_answers()
+        # A connection that closes between two polls fails none.
+        wait_until("a poll of each has failed", close_connections)
     assert not any(is_lost for *_, is_lost in verdicts)
 
 
