@@ -13,4 +13,7 @@ K46, a spare that is selected whatever its zone, was already fixed by `894c6986`
 
 **Rejected.** Keeping the record at the old revision until the shards have the new one: the first election after a recovery must raise it at once, and the copy could not begin. Following `moves`: a successor may be in another zone.
 
-**Cost.** A promotion waits up to 100 ms for the shards' statuses. A coordinator knows no revision from before its start, so after a restart during a publication it promotes a demoted replica only once the shards have that file.
+**A regression.** A coordinator knows no revision from before its start. After its restart, one shard that had missed any revision thus prevented every promotion, and a model-run test of the fix stopped commits with two healthy replicas.
+The wait now applies only while a replica leaves, or while the present voters are no majority of the target; otherwise a further voter cannot stop commits. `demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision` shows it.
+
+**Cost.** Such a promotion waits up to 100 ms for the shards' statuses, and for a shard that lacks the change until it has it.

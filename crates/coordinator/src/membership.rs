@@ -339,8 +339,17 @@ impl Reconciler {
         let Some(status) = status.filter(|_| can_answer_election(replica, context.now)) else {
             return rate_absence(false);
         };
-        // A shard without its address could neither read from it nor send it outputs.
-        if !partition.record().is_voter(index) && !replica.is_in_revision(context.shard_revision) {
+        // A shard without its address could neither read from it nor send it outputs. That cannot stop
+        // commits if it replaces no voter, and the present ones are a majority of the target.
+        let (record, target) = (partition.record(), partition.target());
+        let voter_count = (target.set.voters.iter())
+            .filter(|&&it| record.is_voter(it))
+            .count();
+        let is_redundant = target.leaving.is_empty() && 2 * voter_count > target.set.voters.len();
+        if !record.is_voter(index)
+            && !is_redundant
+            && !replica.is_in_revision(context.shard_revision)
+        {
             return Readiness::Unavailable;
         }
         if replica

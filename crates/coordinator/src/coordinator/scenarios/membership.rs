@@ -546,6 +546,20 @@ fn new_replica_votes_only_once_the_shards_have_its_address() {
 }
 
 #[test]
+fn demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision() {
+    let mut fixture = start_leader("vvv");
+    fixture.set_target(&[0, 1, 2]);
+    fixture.shard_revision = Some(0);
+    fixture.disconnected.insert(0);
+    fixture.run_milliseconds(2200);
+    assert_eq!(fixture.list_voters(), [1, 2]);
+    fixture.restart_coordinator();
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+}
+
+#[test]
 fn decrease_of_the_tolerance_waits_for_the_min_tolerance_of_a_leaving_voter_that_must_stay() {
     let mut fixture = start_leader("vvv");
     fixture.disconnected.insert(0);
