@@ -4,7 +4,7 @@
 - **Symptom.** A change had reached only the leader's host, which then failed. The standby never demoted that host's replica, and the clean restart of a second one stopped commits.
 - **Cause.** An older target would revert the operator's change, so such a leader changed nothing.
 - **Fix.** It derives a target from the record itself: its tolerance, and as many of its own members as it has voters, or `2 * tolerance + 1`. It keeps the revision, and adds and drops no member.
-  A member whose address it lacks counts as silent 2 s after the election.
+- **Wrong guess.** A member whose address it lacked counted as silent after 2 s. A model-run test of the fix showed that it thus demoted a healthy successor, and the loss of its own host then stopped commits. It now keeps such a voter.
 - **Rejected.** Not raising the record's revision for a change without replicas: `cluster wait` reads it, and a real change has the same race. Using the spares of the older file: one may have been removed since, and a quorum awaits no replica that a later record omits.
-- **Test.** `leader_with_an_older_revision_demotes_and_promotes_and_keeps_the_revision`.
+- **Test.** `leader_with_an_older_revision_demotes_and_promotes_and_keeps_the_revision`, `leader_with_an_older_revision_demotes_no_voter_whose_address_it_lacks`.
 - **Limit.** With two or four replicas, a demoted one votes again only under the current file, because the record does not have the target's size.

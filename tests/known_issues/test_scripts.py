@@ -21,8 +21,7 @@ TIMEOUT_SECONDS = 300
 SLOW_TIMEOUT_SECONDS = 1100
 
 # No race decides their result. When a fix makes one pass, CI fails until its entry is deleted.
-DETERMINISTIC_SCRIPTS = [
-]
+DETERMINISTIC_SCRIPTS = []
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
     "preloading/backlog_on_slow_zone_links_stalls_commits",
@@ -35,8 +34,7 @@ FIXED_SLOW_SCRIPTS = [
 ]
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
-OTHER_SCRIPTS = [
-]
+OTHER_SCRIPTS = []
 
 
 def list_cases() -> list:

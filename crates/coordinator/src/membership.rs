@@ -114,7 +114,6 @@ fn create_record(
 /// The measurements on which one epoch's membership changes depend.
 #[derive(Default)]
 pub(crate) struct Reconciler {
-    started_at: Option<Timestamp>,
     empty_voters: EmptyVoters,
     /// For each configured replica, since when a majority of its partition has answered without
     /// interruption. An earlier silence may be the leader's own, or precede the replica's addition.
@@ -175,7 +174,6 @@ impl Reconciler {
 
     fn record_measurements(&mut self, partition: &Partition, context: &MembershipContext<'_>) {
         let now = context.now;
-        self.started_at.get_or_insert(now);
         let is_connected = partition.has_majority(|it| it.get_recent_status(now).is_some());
         let recipients = partition.list_output_recipients(now).learners;
         for replica in partition.replicas() {
@@ -324,12 +322,11 @@ impl Reconciler {
             false => Readiness::Unavailable,
         };
         let Some(replica) = partition.find_replica(index) else {
-            // A publication that has reached the previous leader may still bring the address.
-            let is_awaited = context.config_revision < partition.record().config_revision
-                && self
-                    .started_at
-                    .is_some_and(|it| context.now < it + TIMING.demotion_timeout);
-            return rate_absence(!is_awaited);
+            // An older `cluster.toml` may only lack the address of a healthy replica.
+            return match context.config_revision < partition.record().config_revision {
+                true => Readiness::Unavailable,
+                false => Readiness::Silent,
+            };
         };
         // This silence is relative to a majority's, so the lag of the cluster does not add to it.
         if self.measure_silence(partition, replica, context.now) >= TIMING.demotion_timeout {

@@ -511,6 +511,21 @@ fn leader_with_an_older_revision_demotes_and_promotes_and_keeps_the_revision() {
 }
 
 #[test]
+fn leader_with_an_older_revision_demotes_no_voter_whose_address_it_lacks() {
+    let mut fixture = start_leader("vvv");
+    let previous_members = fixture.members.clone();
+    fixture.start_replicas("...e");
+    fixture.set_target(&[0, 1, 3]);
+    fixture.run_milliseconds(500);
+    assert_eq!(fixture.list_voters(), [0, 1, 3]);
+    fixture.members = previous_members;
+    fixture.restart_coordinator();
+    fixture.run_milliseconds(5000);
+    assert!(fixture.is_active());
+    assert_eq!(fixture.list_voters(), [0, 1, 3]);
+}
+
+#[test]
 fn successor_replaces_the_leaving_voter_in_its_zone_or_on_its_host() {
     // Replicas 0 and 1 move to 3 and 4, and only 3 runs.
     for (zones, hosts, expected) in [
