@@ -26,3 +26,11 @@ Blocks had 20,000 payments in two assets, and 1% of the messages were 2 s late. 
 | 67,000 payments a second, p50 / p99 ms to `committed` | 184 / 259, 176 / 254, 177 / 249 | 184 / 257, 189 / 268, 174 / 244 |
 | look-ups meanwhile, p99 ms | 5.7, 5.0, 5.3 | 5.3, 5.6, 4.8 |
 | the fill, thousand payments a second | 60, 68, 84 | 107, 114, 116 |
+
+## Demotion by progress, and the changes to links and requests
+
+`benchmarks/one_machine.py PROGRAM --cache CACHE preloaded` on a 32-core EPYC, three alternating runs, every root verified. In the runs with a star, the host withheld over 40 s of processor time.
+
+| | `a7aaac6a` | `bfc8cd1e` |
+|---|---|---|
+| p50 / p99 ms | 83 / 98, 90 / 168\*, 83 / 163\* | 75 / 86, 105 / 131\*, 75 / 79 |

@@ -19,7 +19,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 - `replace-host` refuses a one-host cluster with three replicas, with `replicas never share a host` (seen once).
 - Without a coordinator, an export waits without a limit for a replica whose load hangs, and has no `--exclude`.
-- `cluster add`, `move` and `split` seem not to check `health.port_offset` against new ports, so a small offset may stop nodes at their next start.
 - Not tried: real upgrades between protocols, migrations, systemd, host names, and S3 over TLS.
 
 ## After the fixes
@@ -27,6 +26,18 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 - In the simulator, 128 pending whole blocks of 8 transactions on links of 100 Mbit/s replaced a leader as slow, in several runs. Links of 1,750 Mbit/s did not.
 - With five replicas, one dead and SIGTERM to the other four, the only demotion goes to a live replica, so commits wait for the dead one (7 of 7 runs). The documents permit that wait, and `71430b70` has it too.
 - Not tried: the refusal of `kiroa replay` on a chain of rules 1, a recovery during a split or over a slow link, and slow S3 links.
+
+## After the fixes to `61c90f66`
+
+- An empty replica that finished copying the old history during `kiroa recover` was not named by it, exited with status 78, and `cluster wait` failed (seen twice; a directed script did not repeat it).
+- `kiroa recover` exited with 0 without recovering in profile 25 of the recorder, seed 81024 (seen once). Probably no majority was killed, but `is_necessary` trusts the leader's status over its survey.
+- `replay` checks the running schedule, not a pending one. `check_attachment` omits detached children.
+- A small congestion window can delay the probes of a bulk connection by seconds after a pause.
+- An election does not wait again for a witness that returns within 2 s of the last wait for it.
+- One hung query blocks the other queries of a paged replica's coordinators while blocks run.
+- With a stripe's journal deleted, the gateway served correctly but refused its next start (seen once). The check of an old index skips the records of the genesis.
+- A freeze in an uncommitted ancestor that the mempool lacks still gives free block space. An exchange's counterparty may reserve another signer's balance.
+- 1,000 abusive connections took the gateway to 1.5 GiB (seen once).
 
 ## Tests that became looser or narrower
 
