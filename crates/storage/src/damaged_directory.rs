@@ -77,7 +77,7 @@ impl LoggedState {
     fn find_version(&self, context: &Context, height: u64) -> Option<StateVersion> {
         let committed = self.index.get_committed().header.version;
         let heights = height..height.checked_add(1)?;
-        if let Some(block) = self.index.select_blocks(heights.clone(), 0).first() {
+        if let Some(block) = self.index.find_block(height) {
             return Some(block.version);
         }
         let header_file = HeaderFile::new(&context.directory, context.get_base_height());

@@ -96,13 +96,16 @@ pub(crate) fn read_block(directory: &Directory, location: &BlockLocation) -> Res
         range: location.range.clone(),
     };
     match read_entry(directory, &entry_location)? {
-        Some(LogEntry::Block(mut record)) if record.version == location.version => {
+        Some(LogEntry::Block(mut record)) if location.matches_version(record.version) => {
             record.builds.extend(&location.added_builds);
             Ok(record)
         }
         _ => Err(report_damage(
             directory.format_path(&format_segment_name(location.segment)),
-            format!("the record of version {} is invalid", location.version),
+            format!(
+                "the record of height {} is invalid",
+                location.version.height
+            ),
         )),
     }
 }

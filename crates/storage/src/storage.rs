@@ -264,57 +264,18 @@ impl Storage {
         self.index.read().get_block_heights()
     }
 
-    /// As [`LogIndex::select_blocks`], with the blocks of gaps. An error comes with its log position.
-    fn locate_blocks(
-        &self,
-        mut heights: Range<u64>,
-        max_bytes: usize,
-    ) -> Result<Vec<BlockLocation>, (u64, StorageError)> {
-        let (directory, mut blocks) = (&self.context.directory, Vec::new());
-        let mut remaining_bytes = max_bytes.max(1);
-        while remaining_bytes > 0 && !heights.is_empty() {
-            let index = self.index.read();
-            let mut found = index.select_blocks(heights.clone(), remaining_bytes);
-            let gap = index.find_gap(heights.start);
-            // Only committed blocks precede a gap, so an uncommitted chain is selected under one lock.
-            let is_last =
-                gap.is_none() && index.find_gap(heights.start + found.len() as u64).is_none();
-            drop(index);
-            if let Some(gap) = gap {
-                let (position, damage) = gap.describe_damage(directory, heights.start);
-                found = (gap.locate_blocks(directory)).map_err(|error| (position, error))?;
-                found.retain(|block| block.version.height >= heights.start);
-                if found.first().map(|it| it.version.height) != Some(heights.start) {
-                    return Err((position, damage));
-                }
-            }
-            for block in found {
-                if remaining_bytes > 0
-                    && !heights.is_empty()
-                    && block.version.height == heights.start
-                {
-                    remaining_bytes = remaining_bytes.saturating_sub(block.count_bytes());
-                    heights.start += 1;
-                    blocks.push(block);
-                }
-            }
-            if is_last {
-                break;
-            }
-        }
-        Ok(blocks)
-    }
-
     /// Reads consecutive blocks from `heights.start` on, up to the one that reaches `max_bytes`.
     /// The result is empty if the first block is not retained.
     pub fn read_blocks(&self, heights: Range<u64>, max_bytes: usize) -> Result<Vec<BlockRecord>> {
-        let locations = self.locate_blocks(heights.clone(), max_bytes);
+        let locations = self.index.read().select_blocks(heights.clone(), max_bytes);
         let read_block = |location: &BlockLocation| {
             let result = log::read_block(&self.context.directory, location);
             result.map_err(|error| (location.get_position(), error))
         };
         let result = match locations
-            .and_then(|it| it.iter().map(read_block).collect::<Result<Vec<_>, _>>())
+            .iter()
+            .map(read_block)
+            .collect::<Result<Vec<_>, _>>()
         {
             Ok(records) if !records.is_empty() => Ok(records),
             // A checkpoint may also have released the segment during the read.

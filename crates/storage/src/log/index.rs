@@ -1,19 +1,23 @@
 //! The in-memory summary of the retained log.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
 };
 
 use kiroa_types::{BuildId, HistoryId, MembershipRecord, StateVersion};
 use serde::{Deserialize, Serialize};
 
-use super::gap::{Gap, is_within_gap_limit};
+use super::{
+    gap::{Gap, UNKNOWN_LINEAGE, can_join_gap},
+    read_block,
+};
 use crate::{CommittedHeader, LogEntry, Options, directory::Directory, error, headers::HeaderFile};
 
 /// The position of a block record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BlockLocation {
+    /// Its lineage may be [unknown](UNKNOWN_LINEAGE) below the checkpoint.
     pub(crate) version: StateVersion,
     pub(super) base_version: StateVersion,
     /// The builds of later [`LogEntry::Build`] entries.
@@ -34,8 +38,31 @@ impl BlockLocation {
         self.frame
     }
 
-    pub(crate) fn count_bytes(&self) -> usize {
-        self.range.len()
+    /// Returns whether `version` is the block's, as far as that is known.
+    pub(super) fn matches_version(&self, version: StateVersion) -> bool {
+        self.version.height == version.height
+            && [version.lineage, UNKNOWN_LINEAGE].contains(&self.version.lineage)
+    }
+
+    /// Reads the block's version from its record, or else from its header; `None` if both are damaged.
+    fn read_version(
+        &self,
+        directory: &Directory,
+        header_file: &HeaderFile,
+    ) -> error::Result<Option<StateVersion>> {
+        match read_block(directory, self) {
+            Err(error) if error.is_unreadable() => {}
+            result => return Ok(Some(result?.version)),
+        }
+        let height = self.version.height;
+        match header_file.read_slots(height..height + 1) {
+            Err(error) if error.is_unreadable() => Ok(None),
+            slots => Ok(slots?
+                .into_iter()
+                .flatten()
+                .next()
+                .map(|it| it.header.version)),
+        }
     }
 }
 
@@ -94,8 +121,8 @@ pub(crate) struct LogIndex {
     /// each segment.
     blocks: VecDeque<BlockLocation>,
     dense_height: u64,
-    /// The heights from `dense_height` on whose block is next to records that a truncation has removed.
-    truncation_bounds: BTreeSet<u64>,
+    /// By the height of the indexed block that precedes them.
+    gaps: BTreeMap<u64, Gap>,
     /// The highest height whose commit has been applied. No later entry removes a block up to it.
     final_height: u64,
     /// The last header in the header file, then those that are only in the log.
@@ -113,7 +140,7 @@ impl LogIndex {
         Self {
             blocks: VecDeque::new(),
             dense_height: 0,
-            truncation_bounds: BTreeSet::new(),
+            gaps: BTreeMap::new(),
             final_height: 0,
             headers: [last_filed_header].into(),
             promised_epoch: 0,
@@ -145,47 +172,53 @@ impl LogIndex {
         (self.blocks).partition_point(|block| block.version.height < height)
     }
 
-    fn find_block(&self, height: u64) -> Option<&BlockLocation> {
+    /// Returns the block at `height`, unless it is in a gap.
+    pub(crate) fn find_block(&self, height: u64) -> Option<&BlockLocation> {
         let block = self.blocks.get(self.count_blocks_below(height));
         block.filter(|block| block.version.height == height)
     }
 
-    /// Returns the gap that has the block at `height`.
-    pub(crate) fn find_gap(&self, height: u64) -> Option<Gap> {
-        let index = self.count_blocks_below(height);
-        let next = (self.blocks.get(index)).filter(|block| block.version.height > height)?;
-        Some(Gap {
-            previous: self.blocks[index.checked_sub(1)?].clone(),
-            next: next.clone(),
-        })
+    /// Iterates over the blocks of the gap that follows the indexed `block`.
+    fn iterate_gap(&self, block: &BlockLocation) -> impl Iterator<Item = BlockLocation> {
+        let gap = self.gaps.get(&block.version.height);
+        gap.into_iter().flat_map(|gap| gap.iterate_blocks(block))
     }
 
-    /// Drops the locations below `checkpoint_height` that a [`Gap`] can supply. No replay needs them.
+    /// Moves locations below `checkpoint_height` to [gaps](Gap). No replay needs them.
     pub(crate) fn create_gaps(&mut self, checkpoint_height: u64) {
         let end_height = checkpoint_height.min(self.final_height);
         if end_height <= self.dense_height {
             return;
         }
         let [start, end] = [self.dense_height, end_height].map(|it| self.count_blocks_below(it));
+        let last_kept = start.checked_sub(1).map(|index| &self.blocks[index]);
+        let mut last_in_gap = last_kept.and_then(|block| self.iterate_gap(block).last());
         let (blocks, mut kept_count) = (&mut self.blocks, start);
         for index in start..end {
-            let previous = kept_count.checked_sub(1).map(|it| &blocks[it]);
-            let is_dropped = blocks[index].added_builds.is_empty()
-                && !(self.truncation_bounds).contains(&blocks[index].version.height)
-                && (previous.zip(blocks.get(index + 1)))
-                    .is_some_and(|(previous, next)| is_within_gap_limit(previous, next));
-            if !is_dropped {
-                blocks.swap(kept_count, index);
-                kept_count += 1;
+            let (first, block) = (
+                kept_count.checked_sub(1).map(|it| &blocks[it]),
+                &blocks[index],
+            );
+            if let Some((first, next)) = first.zip(blocks.get(index + 1))
+                && can_join_gap(first, block, next)
+            {
+                let gap = self.gaps.entry(first.version.height).or_default();
+                gap.append_block(last_in_gap.as_ref().unwrap_or(first), block);
+                last_in_gap = Some(block.clone());
+                continue;
             }
+            if let Some(gap) = first.and_then(|it| self.gaps.get_mut(&it.version.height)) {
+                gap.shrink_to_fit();
+            }
+            blocks.swap(kept_count, index);
+            (kept_count, last_in_gap) = (kept_count + 1, None);
         }
         blocks.drain(kept_count..end);
         blocks.shrink_to(2 * blocks.len());
         self.dense_height = end_height;
-        self.truncation_bounds = self.truncation_bounds.split_off(&end_height);
     }
 
-    /// Lists the blocks in the segments before position `end`. It reads the log of every gap.
+    /// Lists the blocks in the segments before position `end`. It reads the versions of those in gaps.
     pub(crate) fn list_blocks_before(
         &self,
         end: u64,
@@ -195,29 +228,37 @@ impl LogIndex {
         let mut blocks = Vec::new();
         for block in self.blocks.iter().take_while(|block| block.segment < end) {
             blocks.push(block.clone());
-            if let Some(gap) = self.find_gap(block.version.height + 1) {
-                blocks.extend(gap.list_blocks(directory, header_file)?);
+            for mut block in self.iterate_gap(block) {
+                block.base_version = blocks[blocks.len() - 1].version;
+                block.version =
+                    (block.read_version(directory, header_file)?).unwrap_or(block.version);
+                blocks.push(block);
             }
         }
         Ok(blocks)
     }
 
-    /// Lists the retained blocks from `heights.start` on, up to the one that reaches `max_bytes`. They
-    /// end at a gap, so only the heights from the checkpoint's on are complete.
+    /// Lists the retained blocks from `heights.start` on, up to the one that reaches `max_bytes`.
     pub(crate) fn select_blocks(
         &self,
         heights: Range<u64>,
         max_bytes: usize,
     ) -> Vec<BlockLocation> {
         let mut byte_count = 0;
-        heights
-            .map_while(|height| self.find_block(height))
+        let Some(first_index) =
+            (self.count_blocks_below(heights.start.saturating_add(1))).checked_sub(1)
+        else {
+            return Vec::new();
+        };
+        (self.blocks.range(first_index..))
+            .flat_map(|block| std::iter::once(block.clone()).chain(self.iterate_gap(block)))
+            .skip_while(|block| block.version.height < heights.start)
+            .take_while(|block| block.version.height < heights.end)
             .take_while(|block| {
                 let is_included = byte_count < max_bytes.max(1);
                 byte_count += block.range.len();
                 is_included
             })
-            .cloned()
             .collect()
     }
 
@@ -301,12 +342,8 @@ impl LogIndex {
                 (self.history_id, self.record) = (Some(history_id), None);
             }
             IndexEntry::Other(LogEntry::TruncateAbove(height)) => {
-                let next_height = height.saturating_add(1);
-                let block_count = self.count_blocks_below(next_height);
-                if block_count < self.blocks.len() {
-                    self.truncation_bounds.extend([height, next_height]);
-                    self.blocks.truncate(block_count);
-                }
+                let block_count = self.count_blocks_below(height.saturating_add(1));
+                self.blocks.truncate(block_count);
             }
             IndexEntry::Other(LogEntry::Build(version, build)) => {
                 let mut blocks = self.blocks.iter_mut();
@@ -387,6 +424,7 @@ impl LogIndex {
     pub(crate) fn remove_prefix(&mut self, log_start: u64, filed_height: u64) {
         let block_count = self.blocks.partition_point(|block| block.frame < log_start);
         self.blocks.drain(..block_count);
+        self.gaps = self.gaps.split_off(&self.get_block_heights().start);
         let header_count = filed_height - self.headers[0].get_height();
         self.headers.drain(..header_count as usize);
     }

@@ -157,7 +157,7 @@ impl Salvage {
             .unwrap_or_else(|| read_sealed(&format_name(RESTORED_PREFIX, height), None));
         match result {
             Err(error) if error.is_unreadable() => Ok(None),
-            result => Ok(Some(result?).filter(|record| record.version == block.version)),
+            result => Ok(Some(result?).filter(|record| block.matches_version(record.version))),
         }
     }
 

@@ -103,7 +103,7 @@ pub(crate) fn read_logged_headers(
             .skip_while(|header| header.get_height() < block.version.height)
             .collect();
         if let Some(first) = headers.first() {
-            let is_found = first.header.version == block.version;
+            let is_found = block.matches_version(first.header.version);
             headers.retain(|header| is_found && header.get_height() < end_height);
             return Ok(headers);
         }

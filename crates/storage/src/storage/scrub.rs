@@ -164,10 +164,7 @@ impl Storage {
             .unwrap_or_default();
         let salvage = self.get_salvage();
         let find_block = |height| {
-            let logged = self
-                .locate_blocks(height..height + 1, 0)
-                .unwrap_or_default()
-                .pop();
+            let logged = self.index.read().select_blocks(height..height + 1, 0).pop();
             logged.or_else(|| salvage.find_block(height).cloned())
         };
         let mut slots = heights.clone().zip(slots);

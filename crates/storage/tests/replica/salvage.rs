@@ -85,6 +85,47 @@ fn repair_of_the_log_loses_only_the_damaged_block_until_the_others_expire() {
     }
 }
 
+/// A transfer writes frames of many blocks, and a group commit of a few.
+#[test]
+fn damage_below_the_checkpoint_loses_no_other_block_of_its_frame() {
+    let options = Options {
+        log_segment_bytes: 1 << 20,
+        ..create_options()
+    };
+    for (frame_block_count, is_header_damaged) in [(40, false), (4, false), (40, true)] {
+        let disk = create_marked_disk();
+        let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+        let storage = &replica.0.storage;
+        for heights in Vec::from_iter(1..=40).chunks(frame_block_count) {
+            let create_entries = |&it: &u64| [create_block_entry(it), create_commit_entry(it)];
+            let entries = Vec::from_iter(heights.iter().flat_map(create_entries));
+            storage.append(&entries, true).unwrap();
+            heights.iter().for_each(|&it| replica.advance_store(it));
+        }
+        replica.complete_checkpoint();
+        // The first sector of a frame of four blocks, and a later one.
+        for height in [9, 22] {
+            corrupt_block(&disk, height);
+        }
+        if is_header_damaged {
+            let (bytes, block_hash) =
+                (&disk.export_files()["headers"], CHAIN.blocks[22].block_hash);
+            let offset = bytes.windows(32).position(|it| it == block_hash.0).unwrap();
+            disk.corrupt_bit("headers", offset as u64 * 8);
+        }
+        let is_lost = |&height: &u64| storage.read_receipts(height).is_err();
+        assert_eq!(Vec::from_iter((1..=40).filter(is_lost)), [9, 22]);
+        repair_log(&replica).unwrap();
+        assert_eq!(list_lost_heights(&replica), [9, 22]);
+
+        storage.repair_headers(&CHAIN.headers[22..=40]).unwrap();
+        let blocks = [9, 22].map(|it| (CHAIN.blocks[it].clone(), CHAIN.headers[it]));
+        assert_eq!(storage.restore_blocks(&blocks).unwrap(), 2);
+        let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
+        assert_eq!(list_lost_heights(&replica), [0; 0]);
+    }
+}
+
 #[test]
 fn power_loss_at_every_operation_of_a_repair_leaves_the_damage_or_every_other_block() {
     for operation_count in 0.. {
