@@ -20,3 +20,4 @@ asks its parents. The blocks of one answer share a file.
 `replaced_replica_stores_any_number_of_omitted_blocks_in_few_files`.
 
 **Cost.** One small request a second to a silent peer, and one to each peer after a transfer that has skipped blocks. `salvage` has version 2, and is rewritten for each answer.
+The fix [needs a start under protocol 7](salvage-version-2-prevents-going-back.md).

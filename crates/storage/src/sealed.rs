@@ -76,15 +76,20 @@ pub(crate) trait SealedFile: Serialize + DeserializeOwned {
         postcard::from_bytes(body)
     }
 
+    /// Returns the contents of the file.
+    fn encode_file(&self) -> Vec<u8> {
+        seal_value(Self::MAGIC, Self::VERSION, self)
+    }
+
     /// Durably replaces the file. After a crash it is either the old or the new one.
     fn write_to(&self, directory: &Directory) -> Result<()> {
-        directory.replace_file(Self::NAME, &seal_value(Self::MAGIC, Self::VERSION, self))
+        directory.replace_file(Self::NAME, &self.encode_file())
     }
 
     /// Replaces the existing file, unless it holds this value in the current version.
     fn update_in(&self, directory: &Directory) -> Result<()> {
         let stored_bytes = directory.open_file(Self::NAME)?.read_all()?;
-        if stored_bytes == seal_value(Self::MAGIC, Self::VERSION, self) {
+        if stored_bytes == self.encode_file() {
             return Ok(());
         }
         self.write_to(directory)

@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub(crate) configured_history_id: HistoryId,
     /// The record of the base state.
     pub(crate) initial_record: MembershipRecord,
+    /// The format that the cluster's protocol permitted at the start.
+    pub(crate) directory_version: u32,
 }
 
 impl Context {
@@ -62,6 +64,7 @@ impl Context {
             rules: config.rules.clone(),
             configured_history_id: config.history_id,
             initial_record: config.create_initial_record(),
+            directory_version: kiroa_types::get_directory_version(config.protocol_version),
         }
     }
 

@@ -73,6 +73,14 @@ impl SealedFile for Salvage {
     const MAGIC: &'static [u8; 8] = b"KIROASLV";
     const VERSION: u32 = 2;
 
+    /// Uses version 1, which directory format 4 requires, if that can hold the list.
+    fn encode_file(&self) -> Vec<u8> {
+        match self.packs.is_empty() && self.omitted_heights.is_empty() {
+            true => seal_value(Self::MAGIC, 1, &self.blocks),
+            false => seal_value(Self::MAGIC, Self::VERSION, self),
+        }
+    }
+
     fn decode_body(version: u32, body: &[u8]) -> postcard::Result<Self> {
         match version {
             1 => postcard::from_bytes(body).map(|blocks| Self {
@@ -85,6 +93,9 @@ impl SealedFile for Salvage {
 }
 
 impl Salvage {
+    /// The first directory format with omitted heights, and so with pack files.
+    pub(crate) const OMITTED_HEIGHTS_DIRECTORY_VERSION: u32 = 5;
+
     /// Returns the stored list; an empty one if its file is missing or damaged. A read error is
     /// returned: it may be transient, and a start removes the segments that the list does not name.
     pub(crate) fn load_from(directory: &Directory) -> Result<Self> {

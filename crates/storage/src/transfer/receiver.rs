@@ -428,9 +428,11 @@ impl TransferReceiver {
                 )?;
             }
             // A source that has not answered may retain them.
-            let mut salvage = Salvage::load_from(&self.context.directory)?;
-            salvage.add_omitted_heights(first_height..retained_height);
-            salvage.write_to(&self.context.directory)?;
+            if self.context.directory_version >= Salvage::OMITTED_HEIGHTS_DIRECTORY_VERSION {
+                let mut salvage = Salvage::load_from(&self.context.directory)?;
+                salvage.add_omitted_heights(first_height..retained_height);
+                salvage.write_to(&self.context.directory)?;
+            }
             phase.cursor.next_height = retained_height;
             return Ok(AcceptOutcome::Accepted);
         }

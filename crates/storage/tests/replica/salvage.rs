@@ -114,13 +114,16 @@ fn damage_below_the_checkpoint_loses_no_other_block_of_its_frame() {
             disk.corrupt_bit("headers", offset as u64 * 8);
         }
         let is_lost = |&height: &u64| storage.read_receipts(height).is_err();
-        assert_eq!(Vec::from_iter((1..=40).filter(is_lost)), [9, 22]);
+        let lost_heights = Vec::from_iter((1..=40).filter(is_lost));
+        // The end of block 21 may share a sector with the start of block 22.
+        let is_expected = matches!(lost_heights[..], [9, 22] | [9, 21, 22]);
+        assert!(is_expected, "{lost_heights:?}");
         repair_log(&replica).unwrap();
-        assert_eq!(list_lost_heights(&replica), [9, 22]);
+        assert_eq!(list_lost_heights(&replica), lost_heights);
 
         storage.repair_headers(&CHAIN.headers[22..=40]).unwrap();
-        let blocks = [9, 22].map(|it| (CHAIN.blocks[it].clone(), CHAIN.headers[it]));
-        assert_eq!(storage.restore_blocks(&blocks).unwrap(), 2);
+        let restored_count = storage.restore_blocks(&list_blocks(1..=40)).unwrap();
+        assert_eq!(restored_count, lost_heights.len());
         let replica = Replica::open_with(share_disk(&disk), &options).unwrap();
         assert_eq!(list_lost_heights(&replica), [0; 0]);
     }
@@ -210,6 +213,33 @@ fn transfer_continues_at_the_next_salvaged_block_after_an_expired_or_damaged_one
             } => assert_eq!((retained_height, blocks.len()), (expected_height, 0)),
             _ => panic!("the answer to {request:?} is of another kind"),
         }
+    }
+}
+
+/// Builds of protocol 6 refuse a later version, and a host may go back to one.
+#[test]
+fn repair_and_transfer_write_salvage_in_version_1_while_the_cluster_uses_protocol_6() {
+    let read_version = |disk: &MemoryDisk| disk.export_files()["salvage"][8];
+    let (source_disk, source) = create_damaged_replica();
+    repair_log(&source).unwrap();
+    assert_eq!(read_version(&source_disk), 1);
+    let Recovered { storage, store, .. } = &source.0;
+    for (protocol_version, expected_version) in [(6, 1), (7, 2)] {
+        let config = ReplicaConfig {
+            protocol_version,
+            ..ReplicaConfig::new(CHAIN.identity, 3, Default::default())
+        };
+        let disk = MemoryDisk::new();
+        let opened = open(share_disk(&disk), &config, &create_options(), None).unwrap();
+        let Opened::Empty(mut receiver) = opened else {
+            panic!("the empty directory has a state");
+        };
+        while let Some(request) = receiver.next_request() {
+            (receiver.accept(storage.serve(store, &request).unwrap())).unwrap();
+        }
+        let replica = Replica::verify(receiver.finish().unwrap()).unwrap();
+        assert_eq!(list_lost_heights(&replica), [20]);
+        assert_eq!(read_version(&disk), expected_version);
     }
 }
 
