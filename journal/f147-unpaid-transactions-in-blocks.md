@@ -8,8 +8,8 @@ This entry also covers K34, which is the first inclusion.
 - **Cause.** The pool decided once, at admission, and counted only debits from the balance that paid the same transaction's fee. The builder trusted that decision, although it reorders lanes by fee.
 - **Fix.** The pool keeps bounds of each balance that a stored transaction spends from, and every committed debit and credit moves them.
   - The builder applies the ancestors and its own selection to those bounds, and takes a transaction only if the lower bound covers its fee and no earlier freeze or minimum fee concerns it.
-  - After a commit, the entries of a payer whose bound is below their fees become *stale*, and so do those that a committed restriction concerns. They stay pending and enter no block. The service
-    passes them through the ordinary admission, which keeps or removes each.
+  - After a commit, the next entry of a queue becomes *stale* if its payer's bound is below its fee, and so do those that a committed restriction concerns. They stay pending and enter no block. The service
+    checks them again, which keeps or removes each. The first version [marked and removed too many](n-mempool-ignores-credits.md).
 - **Rejected.**
   - Dropping the rest of a lane after a failure: each set is still included once.
   - Dropping instead of checking again: most payments are admitted without a read of the balance, so its bound is only what their own check proved, and funded payments would be lost.
@@ -19,4 +19,4 @@ This entry also covers K34, which is the first inclusion.
 - **Limits.** A freeze or minimum fee in an uncommitted ancestor counts only if the pool has that transaction, and a new issuer's only from the next block. A lane waits for the result of an ancestor's transaction that the pool lacks.
 - **Tests.** `payments_that_another_transaction_leaves_unpaid_enter_no_block_and_are_removed`, `random_operations_yield_only_paying_transactions_and_leave_no_executable_one_behind`,
   `no_block_has_a_payment_that_a_sponsored_sweep_or_a_freeze_has_left_unpaid`.
-- **Cost.** About four more look-ups for each transaction in the builder and in a commit. A commit with a restriction or an uncovered payer visits every entry. A change of the minimum fee of asset 0 has the whole pool checked again.
+- **Cost.** About four more look-ups for each transaction in the builder and in a commit. A commit with a restriction visits every entry, and one with an uncovered payer every queue. A change of the minimum fee of asset 0 has the whole pool checked again.

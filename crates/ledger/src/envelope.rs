@@ -131,28 +131,35 @@ impl<'a> Envelope<'a> {
         vec![(self.get_account(body.sender), amount)]
     }
 
-    /// Calls `visit` with an upper bound of each credit of a successful operation.
-    pub fn visit_credits(&self, mut visit: impl FnMut(AccountId, u64)) {
+    /// Calls `visit` with each credit of a successful operation. The amount is `None` if it depends
+    /// on the state.
+    pub fn visit_credits(&self, mut visit: impl FnMut(AccountId, Option<u64>)) {
         let mut visit_address = |address, amount| visit(self.get_account(address), amount);
         match self.0.body.operation {
             Operation::Transfer(outputs) => outputs
                 .iter()
-                .for_each(|it| visit_address(&it.recipient, it.amount())),
-            Operation::Mint(output) => visit_address(&output.recipient, output.amount()),
-            Operation::Sweep(recipient) => visit_address(recipient, u64::MAX),
-            Operation::Void(id) => visit_address(&id.payer, u64::MAX),
+                .for_each(|it| visit_address(&it.recipient, Some(it.amount()))),
+            Operation::Mint(output) => visit_address(&output.recipient, Some(output.amount())),
+            Operation::Sweep(recipient) => visit_address(recipient, None),
+            Operation::Void(id) => visit_address(&id.payer, None),
             Operation::Capture(id, amount) => {
-                visit_address(self.0.body.sender, amount);
-                visit_address(&id.payer, u64::MAX);
+                visit_address(self.0.body.sender, Some(amount));
+                visit_address(&id.payer, None);
             }
             Operation::Exchange(legs) => {
                 for leg in legs {
                     let (asset, address) = (leg.asset(), leg.recipient);
-                    visit(AccountId { asset, address }, leg.amount());
+                    visit(AccountId { asset, address }, Some(leg.amount()));
                 }
             }
             _ => {}
         }
+    }
+
+    /// Returns whether the operation succeeds whenever the transaction uses its nonce and the
+    /// balances cover [`Self::list_debits`].
+    pub fn needs_only_funds(&self) -> bool {
+        matches!(self.0.body.operation, Operation::Transfer(_))
     }
 
     /// Returns the restriction that a successful operation imposes.

@@ -18,6 +18,7 @@ const EVIDENCE: Evidence = Evidence {
     expected_nonce: 0,
     funds: Some(Funds {
         balance: BALANCE,
+        debited_balances: [BALANCE; _],
         is_frozen: false,
         min_fee: 1,
         is_permitted: false,

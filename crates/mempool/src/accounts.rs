@@ -21,8 +21,16 @@ impl Default for BalanceBounds {
 }
 
 impl BalanceBounds {
+    pub(crate) fn new_exact(balance: u64) -> Self {
+        Self {
+            min: balance,
+            max: balance,
+        }
+    }
+
     pub(crate) fn intersect(&mut self, other: Self) {
         (self.min, self.max) = (self.min.max(other.min), self.max.min(other.max));
+        debug_assert!(self.min <= self.max, "both ranges contain the balance");
     }
 
     /// Applies a debit that has happened; `u64::MAX` is the whole balance.
@@ -43,9 +51,48 @@ impl BalanceBounds {
         }
     }
 
-    /// Applies a credit of at most `amount`.
-    pub(crate) fn allow_credit(&mut self, amount: u64) {
-        self.max = self.max.saturating_add(amount);
+    /// Applies a credit that has happened; `None` is an unknown amount.
+    pub(crate) fn apply_credit(&mut self, amount: Option<u64>) {
+        self.min = self.min.saturating_add(amount.unwrap_or(0));
+        self.allow_credit(amount);
+    }
+
+    /// Applies a credit that may fail; `None` is an unknown amount.
+    pub(crate) fn allow_credit(&mut self, amount: Option<u64>) {
+        self.max = self.max.saturating_add(amount.unwrap_or(u64::MAX));
+    }
+
+    pub(crate) fn apply_change(&mut self, change: &BalanceChange) {
+        let is_debit_exact = change.debit < u64::MAX;
+        let add_net = |bound: u64, credit: u64, debit: u64| {
+            let sum = (u128::from(bound) + u128::from(credit)).saturating_sub(debit.into());
+            u64::try_from(sum).unwrap_or(u64::MAX)
+        };
+        self.min = match is_debit_exact {
+            true => add_net(self.min, change.credit.min, change.debit),
+            false => 0,
+        };
+        self.max = match is_debit_exact && change.credit.max < u64::MAX {
+            true => add_net(self.max, change.credit.max, change.debit),
+            false => self.max.saturating_add(change.credit.max),
+        };
+    }
+}
+
+/// The sums of what one block has taken from a balance and added to it.
+#[derive(Debug)]
+pub(crate) struct BalanceChange {
+    /// `u64::MAX` is an unknown amount.
+    pub(crate) debit: u64,
+    pub(crate) credit: BalanceBounds,
+}
+
+impl Default for BalanceChange {
+    fn default() -> Self {
+        Self {
+            debit: 0,
+            credit: BalanceBounds::new_exact(0),
+        }
     }
 }
 
@@ -85,11 +132,9 @@ impl Accounts {
         self.0.get(id).map_or(0, |account| account.reserved_amount)
     }
 
-    /// Returns the accounts that are not known to cover the fees of their executable entries.
-    pub(crate) fn iter_uncovered(&self) -> impl Iterator<Item = AccountId> {
-        let accounts = self.0.iter();
-        let uncovered = accounts.filter(|(_, it)| it.reserved_fees > it.bounds.min.into());
-        uncovered.map(|(id, _)| *id)
+    /// Returns whether every account is known to cover the fees of its executable entries.
+    pub(crate) fn are_fees_covered(&self) -> bool {
+        (self.0.values()).all(|it| it.reserved_fees <= it.bounds.min.into())
     }
 
     fn get_referenced(&mut self, id: &AccountId) -> &mut Account {

@@ -1,11 +1,15 @@
 //! Deciding whether a transaction is stored.
 
-use std::{cmp::Reverse, time::Instant};
+use std::{
+    cmp::Reverse,
+    iter::{once, repeat},
+    time::Instant,
+};
 
-use kiroa_ledger::{AccountId, Charge, Status};
+use kiroa_ledger::{AccountId, Status};
 
 use crate::{
-    Candidate, Evidence, Mempool, Refusal,
+    Candidate, Evidence, Funds, Mempool, Refusal,
     accounts::BalanceBounds,
     pool::{Entry, Priority},
 };
@@ -26,10 +30,26 @@ pub enum Admission {
     NeedsCheck,
 }
 
-/// What evidence shows at the pool's version.
-struct Terms {
-    /// Of the payer.
+/// A balance that a candidate spends.
+struct Source {
+    id: AccountId,
+    /// What a successful operation takes, without the fee; `u64::MAX` is the whole balance.
+    debit: u64,
+    /// See [`Mempool::sum_earlier_reservations`].
+    earlier_amount: u128,
+    /// Whether a block after the evidence has taken from the balance.
+    has_later_debit: bool,
     bounds: BalanceBounds,
+}
+
+impl Source {
+    fn get_available_amount(&self) -> u64 {
+        u128::from(self.bounds.min).saturating_sub(self.earlier_amount) as u64
+    }
+}
+
+/// What evidence shows besides the balances.
+struct Terms {
     min_fee: u64,
     is_permitted: bool,
 }
@@ -45,25 +65,23 @@ fn convert_fee(stored: &Entry, asset: u32, min_fee: u64) -> u128 {
     }
 }
 
-/// Returns `Entry::reservations`, for a payer that has `remainder` after the fee.
-fn list_reservations(candidate: &Candidate, remainder: u64) -> Vec<(AccountId, u128)> {
-    let Charge { payer, fee, .. } = candidate.charge;
-    let mut reservations = vec![(payer, u128::from(fee))];
-    for (id, amount) in candidate.get_envelope().list_debits() {
-        if id != payer {
-            reservations.push((id, amount.into()));
-        } else if amount <= remainder || amount == u64::MAX {
-            // An operation that the balance does not cover fails, and then debits nothing.
-            reservations[0].1 += u128::from(amount);
-        }
-    }
-    reservations
+/// Returns `Entry::reservations`. The first of `sources` pays `fee`.
+fn list_reservations(sources: &[Source], fee: u64) -> Vec<(AccountId, u128)> {
+    let pairs = sources.iter().zip(once(fee).chain(repeat(0)));
+    // An operation that one balance does not cover fails, and then debits nothing.
+    let is_covered = pairs.clone().all(|(it, fee)| {
+        it.debit <= it.get_available_amount().saturating_sub(fee) || it.debit == u64::MAX
+    });
+    Vec::from_iter(pairs.map(|(it, fee)| {
+        let debit = if is_covered { it.debit } else { 0 };
+        (it.id, u128::from(fee) + u128::from(debit))
+    }))
 }
 
 impl Mempool {
     /// Stores `candidate` if it can use its nonce and pay its fee, after the stored transactions.
     /// One whose operation will fail is stored too, because it pays. The refusal of one of
-    /// [`Self::iter_stale`] removes it.
+    /// [`Self::iter_stale`] removes it; a balance causes that only if its nonce is the next one.
     pub fn admit_transaction(
         &mut self,
         candidate: &Candidate,
@@ -100,54 +118,69 @@ impl Mempool {
         let Some(age) = age.filter(|&age| age <= self.recent_effects.len() as u64) else {
             return Ok(Admission::NeedsCheck);
         };
+        let is_stored = self.contains(&id);
         // The signatures are verified before the nonce, so only these statuses show them valid.
-        if !Status::is_nonce_used(evidence.status) && evidence.status != Status::InvalidNonce as u8
-        {
+        let is_verified = Status::is_nonce_used(evidence.status)
+            || evidence.status == Status::InvalidNonce as u8
+            // A later block may have funded it.
+            || (is_stored && evidence.status == Status::FeeUnpaid as u8);
+        if !is_verified {
             return Err(Refusal::Status(evidence.status));
         }
-        let mut later_effects = self.recent_effects.iter().take(age as usize);
+        let later_effects = self.recent_effects.iter().take(age as usize);
         let committed_nonce = later_effects
             .clone()
             .find_map(|effects| effects.nonces.get(&validity.nonce_key).copied())
             .unwrap_or(evidence.expected_nonce);
         self.check_validity(candidate, committed_nonce)?;
-        let later_debits = later_effects
-            .clone()
-            .filter_map(|effects| effects.debits.get(&charge.payer).copied())
-            .fold(0, u64::saturating_add);
-        let earlier_amount = self.sum_earlier_reservations(candidate);
-        let terms = match evidence.funds {
+        let mut sources = self.list_sources(candidate, evidence.funds.as_ref());
+        let terms = match &evidence.funds {
             Some(funds) if funds.is_frozen && !candidate.is_exempt(funds.is_permitted) => {
                 return Err(Refusal::Status(Status::Frozen as u8));
             }
             Some(funds) => Some(Terms {
-                bounds: BalanceBounds {
-                    min: funds.balance.saturating_sub(later_debits),
-                    // The later blocks may have paid in as well.
-                    max: if age == 0 { funds.balance } else { u64::MAX },
-                },
                 min_fee: funds.min_fee,
                 is_permitted: funds.is_permitted,
             }),
-            None if later_debits > 0 || earlier_amount > 0 => None,
-            None => self.derive_terms(candidate, evidence.status),
+            // What one check proves would let its queue advance by one transaction for each block.
+            None if is_stored => None,
+            None => self.derive_terms(candidate, evidence.status, &mut sources),
         };
-        let Some(terms) = terms else {
+        for effects in later_effects.clone().rev() {
+            for source in &mut sources {
+                if let Some(change) = effects.balance_changes.get(&source.id) {
+                    source.bounds.apply_change(change);
+                    source.has_later_debit |= change.debit > 0;
+                }
+            }
+        }
+        let is_sufficient =
+            evidence.funds.is_some() || !sources.iter().any(|it| it.has_later_debit);
+        let Some(terms) = terms.filter(|_| is_sufficient) else {
             return Ok(Admission::NeedsFunds);
         };
-        if later_effects.any(|it| candidate.is_restricted(terms.is_permitted, &it.restrictions)) {
+        let mut restrictions = later_effects.map(|it| &it.restrictions);
+        if restrictions.any(|it| candidate.is_restricted(terms.is_permitted, it)) {
             return Ok(Admission::NeedsCheck);
         }
         self.check_replacement(candidate, terms.min_fee)?;
-        let available_amount = u128::from(terms.bounds.min).saturating_sub(earlier_amount) as u64;
-        let remainder = match available_amount.checked_sub(charge.fee) {
-            Some(remainder) => remainder,
-            // A sweep's debit is only a bound.
-            None if later_debits > 0 => return Ok(Admission::NeedsCheck),
-            None => return Err(Refusal::FeeUnpaid { available_amount }),
-        };
+        let payer = &sources[0];
+        let available_amount = payer.get_available_amount();
+        if is_stored {
+            // It has been admitted, and the reservations ignore the credits that can precede it.
+            if validity.nonce == committed_nonce && payer.bounds.max < charge.fee {
+                self.remove_unpayable(&validity, payer.id, payer.bounds.max);
+                return Err(Refusal::FeeUnpaid { available_amount });
+            }
+        } else if available_amount < charge.fee {
+            // The later blocks have changed the reservations, and a sweep's debit is unknown.
+            return match payer.has_later_debit {
+                true => Ok(Admission::NeedsCheck),
+                false => Err(Refusal::FeeUnpaid { available_amount }),
+            };
+        }
         // On some chains, a transaction without a fee can name any asset.
-        if terms.bounds.min > 0 && !candidate.is_exempt(terms.is_permitted) {
+        if payer.bounds.min > 0 && !candidate.is_exempt(terms.is_permitted) {
             self.min_fees.insert(charge.payer.asset, terms.min_fee);
         }
         self.arrival_count += 1;
@@ -162,34 +195,73 @@ impl Mempool {
                 fee_multiple: (fee_per_unit << 64) / u128::from(terms.min_fee.max(1)),
                 arrival_index,
             },
-            reservations: list_reservations(candidate, remainder),
+            reservations: list_reservations(&sources, charge.fee),
             min_fee: terms.min_fee,
             is_permitted: terms.is_permitted,
             stale_height: None,
             admitted_at,
         };
-        self.insert_entry(entry, committed_nonce, terms.bounds);
+        self.insert_entry(
+            entry,
+            committed_nonce,
+            sources.iter().map(|it| (it.id, it.bounds)),
+        );
         match self.contains(&id) {
             true => Ok(Admission::Pending),
             false => Err(Refusal::MempoolFull),
         }
     }
 
-    /// Returns what the `status` of a check shows by itself, which spares most payments their reads.
-    fn derive_terms(&self, candidate: &Candidate, status: u8) -> Option<Terms> {
-        let (envelope, charge) = (candidate.get_envelope(), &candidate.charge);
-        if !Status::is_nonce_used(status) || envelope.may_be_exempt() {
+    /// Lists the balances that `candidate` spends, the payer's first, with the bounds of `funds`.
+    fn list_sources(&self, candidate: &Candidate, funds: Option<&Funds>) -> Vec<Source> {
+        let create_source = |id, debit, balance: Option<u64>| Source {
+            id,
+            debit,
+            earlier_amount: self.sum_earlier_reservations(id, &candidate.validity),
+            has_later_debit: false,
+            bounds: balance.map_or_else(BalanceBounds::default, BalanceBounds::new_exact),
+        };
+        let payer = candidate.charge.payer;
+        let mut sources = vec![create_source(payer, 0, funds.map(|it| it.balance))];
+        for (index, (id, debit)) in candidate
+            .get_envelope()
+            .list_debits()
+            .into_iter()
+            .enumerate()
+        {
+            match id == payer {
+                true => sources[0].debit = debit,
+                false => {
+                    let balance = funds.map(|it| it.debited_balances[index]);
+                    sources.push(create_source(id, debit, balance));
+                }
+            }
+        }
+        sources
+    }
+
+    /// Returns what the `status` of a check shows by itself, which spares most payments their reads,
+    /// and sets the lower bounds of `sources`.
+    fn derive_terms(
+        &self,
+        candidate: &Candidate,
+        status: u8,
+        sources: &mut [Source],
+    ) -> Option<Terms> {
+        if !Status::is_nonce_used(status)
+            || candidate.get_envelope().may_be_exempt()
+            || sources.iter().any(|it| it.earlier_amount > 0)
+        {
             return None;
         }
-        let mut debits = envelope.list_debits().into_iter();
-        let own_debit = debits.find(|&(id, amount)| id == charge.payer && amount < u64::MAX);
-        let paid_amount = own_debit.filter(|_| status == 0).map_or(0, |it| it.1);
+        for source in sources.iter_mut() {
+            if status == Status::Success as u8 && source.debit < u64::MAX {
+                source.bounds.min = source.debit;
+            }
+        }
+        sources[0].bounds.min = sources[0].bounds.min.saturating_add(candidate.charge.fee);
         Some(Terms {
-            bounds: BalanceBounds {
-                min: charge.fee.saturating_add(paid_amount),
-                max: u64::MAX,
-            },
-            min_fee: *self.min_fees.get(&charge.payer.asset)?,
+            min_fee: *self.min_fees.get(&candidate.charge.payer.asset)?,
             is_permitted: false,
         })
     }

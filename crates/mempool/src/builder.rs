@@ -92,7 +92,12 @@ impl Mempool {
             let Some(remainder) = remainder.filter(|_| projection.is_payable(entry)) else {
                 continue;
             };
-            projection.apply_transaction(candidate.get_envelope(), entry.is_permitted, &context);
+            projection.apply_transaction(
+                candidate.get_envelope(),
+                true,
+                entry.is_permitted,
+                &context,
+            );
             free_bytes = remainder;
             transactions.push(candidate.as_bytes());
             let queue = &self.queues[&candidate.validity.nonce_key];

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use kiroa_ledger::{ChainConfig, Charge, Envelope, RecordId, Restriction, Validity};
+use kiroa_ledger::{ChainConfig, Charge, Envelope, MAX_LEGS, RecordId, Restriction, Validity};
 use kiroa_types::{Hash, Key, Value};
 
 /// A well-formed transaction.
@@ -53,13 +53,22 @@ impl Candidate {
         let is_permitted = envelope.is_permitted(&mut read_value);
         let mut read_record = |record: RecordId<'_>| read_value(record.derive_key());
         let balance = read_record(RecordId::Balance(payer.asset, &payer.address));
+        let balance = balance.to_counter().unwrap_or(0);
+        let mut debited_balances = [balance; MAX_LEGS];
+        for (index, (id, _)) in envelope.list_debits().iter().enumerate() {
+            if id != payer {
+                let value = read_record(RecordId::Balance(id.asset, &id.address));
+                debited_balances[index] = value.to_counter().unwrap_or(0);
+            }
+        }
         let [own_config, default_config] =
             [RecordId::AssetConfig(payer.asset), RecordId::Config].map(&mut read_record);
         let config = ChainConfig::resolve(own_config.as_bytes(), default_config.as_bytes());
         let flags = (envelope.iter_freezable())
             .map(|account| read_record(RecordId::Frozen(account.asset, &account.address)));
         Funds {
-            balance: balance.to_counter().unwrap_or(0),
+            balance,
+            debited_balances,
             is_frozen: flags.filter(|flag| !flag.is_absent()).count() > 0,
             min_fee: config.map_or(0, |config| config.min_fee),
             is_permitted,
@@ -91,6 +100,8 @@ impl Candidate {
 pub struct Funds {
     /// The payer's balance.
     pub balance: u64,
+    /// Starts with the balance of each account in [`Envelope::list_debits`].
+    pub debited_balances: [u64; MAX_LEGS],
     /// Whether the sender or the payer is frozen.
     pub is_frozen: bool,
     /// The minimum fee of the transaction's asset.

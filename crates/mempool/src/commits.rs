@@ -4,21 +4,25 @@ use foldhash::HashSet;
 use kiroa_ledger::{AccountId, Envelope, Restriction, Status, Validity};
 use kiroa_types::{Block, BlockContext, Key, StateVersion};
 
-use crate::{HashMap, Mempool, pool::Entry};
+use crate::{HashMap, Mempool, accounts::BalanceChange, pool::Entry};
 
 /// What one committed block changed, for evidence that precedes it.
 #[derive(Debug, Default)]
 pub(crate) struct BlockEffects {
     pub(crate) nonces: HashMap<Key, u64>,
-    /// Upper bounds.
-    pub(crate) debits: HashMap<AccountId, u64>,
+    pub(crate) balance_changes: HashMap<AccountId, BalanceChange>,
     pub(crate) restrictions: HashSet<Restriction>,
 }
 
 impl BlockEffects {
     fn add_debit(&mut self, id: AccountId, amount: u64) {
-        let sum = self.debits.entry(id).or_default();
-        *sum = sum.saturating_add(amount);
+        let change = self.balance_changes.entry(id).or_default();
+        change.debit = change.debit.saturating_add(amount);
+    }
+
+    fn add_credit(&mut self, id: AccountId, amount: Option<u64>) {
+        let change = self.balance_changes.entry(id).or_default();
+        change.credit.apply_credit(amount);
     }
 }
 
@@ -87,7 +91,8 @@ impl Mempool {
         };
         effects.add_debit(charge.payer, charge.fee);
         accounts.update_bounds(&charge.payer, |it| it.apply_debit(charge.fee));
-        accounts.update_bounds(&fee_recipient, |it| it.allow_credit(charge.fee));
+        effects.add_credit(fee_recipient, Some(charge.fee));
+        accounts.update_bounds(&fee_recipient, |it| it.apply_credit(Some(charge.fee)));
         let debits = envelope.list_debits();
         // The builder then knows that further such debits fail, and need not wait for each result.
         if status == Status::InsufficientFunds as u8
@@ -104,7 +109,8 @@ impl Mempool {
             accounts.update_bounds(&id, |it| it.apply_debit(amount));
         }
         envelope.visit_credits(|id, amount| {
-            accounts.update_bounds(&id, |it| it.allow_credit(amount));
+            effects.add_credit(id, amount);
+            accounts.update_bounds(&id, |it| it.apply_credit(amount));
         });
         let restriction = envelope.derive_restriction();
         effects.restrictions.extend(restriction);
@@ -118,20 +124,28 @@ impl Mempool {
         }
     }
 
-    /// Marks the entries that `restrictions` concern as stale, and those of an uncovered payer.
+    /// Marks the entries that `restrictions` concern as stale, and the next one of each queue if its
+    /// payer is not known to cover its fee. Credits can still fund the later ones.
     fn invalidate_evidence(&mut self, restrictions: &HashSet<Restriction>) {
-        let uncovered_ids = HashSet::from_iter(self.accounts.iter_uncovered());
-        if uncovered_ids.is_empty() && restrictions.is_empty() {
-            return;
+        let mut ids = Vec::new();
+        if !restrictions.is_empty() {
+            let entries = self.entries.values();
+            let restricted =
+                entries.filter(|it| it.candidate.is_restricted(it.is_permitted, restrictions));
+            ids.extend(restricted.map(|it| it.candidate.id));
         }
-        let is_affected = |entry: &&Entry| {
-            entry.stale_height.is_none()
-                && (uncovered_ids.contains(&entry.candidate.charge.payer)
-                    || (entry.candidate).is_restricted(entry.is_permitted, restrictions))
-        };
-        let entries = self.entries.values().filter(is_affected);
-        for id in Vec::from_iter(entries.map(|entry| entry.candidate.id)) {
-            self.mark_stale(id);
+        if !self.accounts.are_fees_covered() {
+            let next_ids = (self.queues.values()).filter_map(|it| it.ids.get(&it.committed_nonce));
+            ids.extend(next_ids.filter(|id| {
+                let charge = &self.entries[*id].candidate.charge;
+                let bounds = self.accounts.get_bounds(&charge.payer);
+                bounds.is_some_and(|it| it.min < charge.fee)
+            }));
+        }
+        for id in ids {
+            if self.entries[&id].stale_height.is_none() {
+                self.mark_stale(id);
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiroa_ledger::AccountId;
+use kiroa_ledger::{AccountId, Validity};
 use kiroa_types::{Hash, Key, StateVersion};
 
 use crate::{
@@ -171,15 +171,14 @@ impl Mempool {
         ranks.map(|(_, _, id)| &self.entries[id].candidate)
     }
 
-    /// Returns what the payer of `candidate` may spend before it: in the lower nonces of its own
-    /// queue, and in the executable entries of the others.
-    pub(crate) fn sum_earlier_reservations(&self, candidate: &Candidate) -> u128 {
-        let (payer, validity) = (candidate.charge.payer, &candidate.validity);
-        let reserved_amount = self.accounts.get_reserved_amount(&payer);
+    /// Returns what `account` may spend before the transaction of `validity`: in the lower nonces of
+    /// its own queue, and in the executable entries of the others.
+    pub(crate) fn sum_earlier_reservations(&self, account: AccountId, validity: &Validity) -> u128 {
+        let reserved_amount = self.accounts.get_reserved_amount(&account);
         let Some(queue) = self.queues.get(&validity.nonce_key) else {
             return reserved_amount;
         };
-        let sum_below = |nonce| queue.reservations.sum_below(&(payer, nonce));
+        let sum_below = |nonce| queue.reservations.sum_below(&(account, nonce));
         reserved_amount + sum_below(validity.nonce) - sum_below(queue.pending_nonce)
     }
 
@@ -256,14 +255,14 @@ impl Mempool {
     }
 
     /// Stores `entry` instead of any other with its nonce, and evicts transactions until the bounds
-    /// hold.
+    /// hold. `bounds` are those of the balances that it spends.
     pub(crate) fn insert_entry(
         &mut self,
         entry: Entry,
         committed_nonce: u64,
-        payer_bounds: BalanceBounds,
+        bounds: impl Iterator<Item = (AccountId, BalanceBounds)>,
     ) {
-        let (validity, payer) = (entry.candidate.validity, entry.candidate.charge.payer);
+        let validity = entry.candidate.validity;
         let queue = self.queues.entry(validity.nonce_key).or_insert(Queue {
             committed_nonce,
             pending_nonce: committed_nonce,
@@ -275,8 +274,9 @@ impl Mempool {
             self.unlink_entry(replaced_id);
         }
         self.link_entry(entry);
-        self.accounts
-            .update_bounds(&payer, |it| it.intersect(payer_bounds));
+        for (id, bounds) in bounds {
+            self.accounts.update_bounds(&id, |it| it.intersect(bounds));
+        }
         self.update_queue(&validity.nonce_key);
         while self.entries.len() > self.options.max_transaction_count
             || self.byte_count > self.options.max_bytes
@@ -298,6 +298,24 @@ impl Mempool {
             queue.pending_nonce = validity.nonce;
         }
         self.update_queue(&validity.nonce_key);
+    }
+
+    /// Removes the entries from the nonce of `validity` on, up to the first whose fee is not known
+    /// to be unpayable by a `payer` with at most `max_balance`.
+    pub(crate) fn remove_unpayable(
+        &mut self,
+        validity: &Validity,
+        payer: AccountId,
+        max_balance: u64,
+    ) {
+        let ids = self.queues[&validity.nonce_key].ids.range(validity.nonce..);
+        let unpayable = ids.map(|(_, id)| *id).take_while(|id| {
+            let charge = &self.entries[id].candidate.charge;
+            charge.payer == payer && charge.fee > max_balance
+        });
+        for id in Vec::from_iter(unpayable) {
+            self.remove_entry(id);
+        }
     }
 
     /// Records that a committed transaction has used `nonce` of the counter `nonce_key`.

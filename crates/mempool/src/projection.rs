@@ -34,6 +34,20 @@ impl<'a> Projection<'a> {
         }
     }
 
+    fn project_debit(&mut self, id: AccountId, amount: u64, is_certain: bool) {
+        self.update_bounds(id, |it| match is_certain {
+            true => it.apply_debit(amount),
+            false => it.allow_debit(amount),
+        });
+    }
+
+    fn project_credit(&mut self, id: AccountId, amount: Option<u64>, is_certain: bool) {
+        self.update_bounds(id, |it| match is_certain {
+            true => it.apply_credit(amount),
+            false => it.allow_credit(amount),
+        });
+    }
+
     /// Returns whether `entry` is certain to pay its fee if its nonce is the next one.
     pub(crate) fn is_payable(&self, entry: &Entry) -> bool {
         let (candidate, charge) = (&entry.candidate, &entry.candidate.charge);
@@ -42,11 +56,13 @@ impl<'a> Projection<'a> {
             && !candidate.is_restricted(entry.is_permitted, &self.restrictions)
     }
 
-    /// Allows for any status of a transaction in the block of `context`. Its restriction counts only
-    /// if `is_permitted`, because anyone could otherwise keep an account out of the blocks.
+    /// Applies a transaction in the block of `context`, with every status that it can get. Unless
+    /// `is_nonce_used`, that includes those without a fee. Its restriction counts only if
+    /// `is_permitted`, because anyone could otherwise keep an account out of the blocks.
     pub(crate) fn apply_transaction(
         &mut self,
         envelope: Envelope<'_>,
+        is_nonce_used: bool,
         is_permitted: bool,
         context: &BlockContext,
     ) {
@@ -55,12 +71,22 @@ impl<'a> Projection<'a> {
             address: context.fee_recipient,
             ..charge.payer
         };
-        self.update_bounds(charge.payer, |it| it.allow_debit(charge.fee));
-        self.update_bounds(fee_recipient, |it| it.allow_credit(charge.fee));
-        for (id, amount) in envelope.list_debits() {
-            self.update_bounds(id, |it| it.allow_debit(amount));
+        self.project_debit(charge.payer, charge.fee, is_nonce_used);
+        self.project_credit(fee_recipient, Some(charge.fee), is_nonce_used);
+        let debits = envelope.list_debits();
+        let (mut may_succeed, mut is_certain) =
+            (true, is_nonce_used && envelope.needs_only_funds());
+        for &(id, amount) in &debits {
+            let bounds = self.get_bounds(&id).unwrap_or_default();
+            may_succeed &= bounds.may_cover(amount);
+            is_certain &= amount <= bounds.min && amount < u64::MAX;
         }
-        envelope.visit_credits(|id, amount| self.update_bounds(id, |it| it.allow_credit(amount)));
+        if may_succeed {
+            for (id, amount) in debits {
+                self.project_debit(id, amount, is_certain);
+            }
+            envelope.visit_credits(|id, amount| self.project_credit(id, amount, is_certain));
+        }
         match envelope.derive_restriction().filter(|_| is_permitted) {
             // An issuer could otherwise delay its own replacement, by changing itself in every block.
             None | Some(Restriction::Permission(_)) => {}
@@ -83,18 +109,19 @@ impl<'a> Projection<'a> {
                 };
                 let validity = envelope.derive_validity();
                 let entry = pool.find_copy(&validity, bytes);
+                let mut is_used = false;
                 if let Some(queue) = pool.queues.get(&validity.nonce_key) {
                     let nonce = nonces
                         .entry(validity.nonce_key)
                         .or_insert(Some(queue.committed_nonce));
                     if *nonce == Some(validity.nonce) {
-                        let is_used = context.height <= validity.expiry_height
+                        is_used = context.height <= validity.expiry_height
                             && entry.is_some_and(|it| self.is_payable(it));
                         *nonce = is_used.then(|| validity.nonce + 1);
                     }
                 }
                 let is_permitted = entry.is_some_and(|it| it.is_permitted);
-                self.apply_transaction(envelope, is_permitted, context);
+                self.apply_transaction(envelope, is_used, is_permitted, context);
             }
         }
         nonces

@@ -51,6 +51,7 @@ fn admit_payment(pool: &mut Mempool, nonce: u64, fee: u64) -> Result<Admission, 
         expected_nonce: 0,
         funds: Some(Funds {
             balance: BALANCE,
+            debited_balances: [BALANCE; _],
             is_frozen: false,
             min_fee: 1,
             is_permitted: false,

@@ -328,6 +328,126 @@ fn fees_are_compared_as_multiples_of_the_minimum_of_their_asset() {
     }
 }
 
+/// Signs the payments of accounts 0 and 1 to each other, in turn.
+fn sign_mutual_payments(chain: &Chain, amounts: &[u64]) -> Vec<Vec<u8>> {
+    let rounds = (0..).zip(amounts);
+    Vec::from_iter(rounds.flat_map(|(nonce, &amount)| {
+        [0, 1].map(|sender| {
+            let outputs = [Output::new(chain.addresses[1 - sender], amount)];
+            let fields = Fields {
+                sender,
+                nonce,
+                ..FIRST
+            };
+            chain.sign_operation(fields, Operation::Transfer(&outputs))
+        })
+    }))
+}
+
+#[test]
+fn mutual_payments_above_half_a_balance_share_a_block() {
+    let mut chain = Chain::new();
+    let payments = sign_mutual_payments(&chain, &[600; 20]);
+    chain.admit_all(&payments);
+    let parent = chain.pack_block(&payments[..11]);
+    assert_eq!(chain.build_block(&[parent]).transaction_count(), 29);
+    assert_eq!(chain.commit_next_block(), [0; 40]);
+}
+
+#[test]
+fn mutual_payments_share_a_block_with_evidence_from_before_a_commit() {
+    let mut chain = Chain::new();
+    let payments = sign_mutual_payments(&chain, &[600; 20]);
+    let evidence = Vec::from_iter(payments.iter().map(|it| chain.gather_evidence(it)));
+    chain.commit_block(&chain.pack_block(&payments[..10]));
+    for index in 10..40 {
+        assert_eq!(chain.admit_with(&payments[index], evidence[index]), PENDING);
+    }
+    assert_eq!(chain.commit_next_block(), [0; 30]);
+}
+
+#[test]
+fn admitted_payments_survive_a_low_balance_and_a_second_check() {
+    let amounts = [&[600, 990][..], &[490; 30]].concat();
+    for committed_count in 0..6 {
+        let mut chain = Chain::new();
+        let payments = sign_mutual_payments(&chain, &amounts);
+        chain.admit_all(&payments);
+        chain.commit_block(&chain.pack_block(&payments[..committed_count]));
+        let by_issuer = Fields {
+            sender: ISSUER,
+            ..FIRST
+        };
+        chain.commit_rival(chain.sign_operation(by_issuer, Operation::SetMinFee(1)));
+        chain.recheck_stale();
+        assert_eq!(
+            chain.commit_next_block(),
+            vec![0; payments.len() - committed_count]
+        );
+    }
+}
+
+#[test]
+fn empty_balance_makes_only_the_next_transaction_of_a_lane_stale() {
+    let mut chain = Chain::new();
+    let queue = chain.sign_queue(1);
+    chain.admit_all(&queue);
+    for nonce in 1..20 {
+        chain.admit_all(&[chain.sign_payment(
+            Fields {
+                lane: 2,
+                nonce,
+                ..FIRST
+            },
+            1,
+        )]);
+    }
+    let [sweep, ..] = chain.sign_obstacles();
+    chain.commit_rival(sweep);
+    let stale = Vec::from_iter(chain.pool.iter_stale().map(Candidate::as_bytes));
+    assert_eq!(stale, [&queue[0]]);
+}
+
+#[test]
+fn deposit_after_a_failed_second_check_keeps_the_transaction() {
+    let mut chain = Chain::new();
+    let queue = chain.sign_queue(1);
+    chain.admit_all(&queue);
+    let [sweep, ..] = chain.sign_obstacles();
+    chain.commit_rival(sweep);
+    let evidence = chain.gather_evidence(&queue[0]);
+    let deposit = Operation::Transfer(&[Output::new(chain.addresses[0], 10)]);
+    chain.commit_rival(chain.sign_operation(Fields { sender: 1, ..FIRST }, deposit));
+    assert_eq!(chain.admit_with(&queue[0], evidence), PENDING);
+    assert_eq!(chain.commit_next_block(), [0; 5]);
+}
+
+#[test]
+fn operation_above_a_balance_reserves_no_debit_whoever_pays_its_fee() {
+    let chain = Chain::new();
+    let by_other = Fields { sender: 1, ..FIRST };
+    let create_leg = |payer: usize, amount| Leg::new(chain.addresses[payer], [9; 32], 0, amount);
+    let sign_exchange = |legs: &[Leg]| {
+        chain.sign_operation(Fields { fee: 2, ..by_other }, Operation::Exchange(legs))
+    };
+    for failing in [
+        chain.sign_payment(
+            Fields {
+                sponsor: Some(1),
+                ..FIRST
+            },
+            BALANCE + 1,
+        ),
+        sign_exchange(&[create_leg(0, BALANCE + 1)]),
+        sign_exchange(&[create_leg(0, BALANCE), create_leg(1, BALANCE)]),
+    ] {
+        let mut chain = Chain::new();
+        chain.admit_all(&[failing]);
+        chain.admit_all(&chain.sign_queue(1));
+        assert_eq!(chain.commit_next_block(), [9, 0, 0, 0, 0, 0]);
+    }
+}
+
 fn sign_random_transaction(chain: &Chain, random: &mut StdRng) -> Vec<u8> {
     let (sender, lane) = (random.random_range(0..4), random.random_range(0..2));
     let nonce_key = RecordId::LaneNonce(lane, &chain.addresses[sender]).derive_key();

@@ -233,3 +233,51 @@ async fn admission_follows_the_mempool_past_a_dropped_version_while_a_replica_is
     let (answer, ()) = tokio::join!(biased; mempool.admit_transactions(&payments), apply_commits);
     assert_eq!(answer.unwrap().end_height, commits.len() as u64);
 }
+
+#[tokio::test]
+async fn mutual_payments_of_one_request_commit_in_one_block() {
+    let devnet = start_devnet();
+    let amounts = [&[BALANCE / 10 * 6; 2][..], &[BALANCE / 1000 * 499; 48]].concat();
+    let sign_transfer = |sender, nonce, amount| {
+        let outputs = [Output::new(*derive_key(1 - sender).address(), amount)];
+        sign_operation(
+            Fields {
+                sender,
+                nonce,
+                ..FIRST
+            },
+            Operation::Transfer(&outputs),
+        )
+    };
+    let rounds = (0..).zip(amounts);
+    let payments = Vec::from_iter(
+        rounds.flat_map(|(nonce, amount)| [0, 1].map(|it| sign_transfer(it, nonce, amount))),
+    );
+    // One request, and so one step of the mempool, admits them all.
+    let reports = devnet.client.commit_transactions(&payments, TIMEOUT);
+    let reports = reports.await.unwrap();
+    let expected = (Some(0), reports[0].height);
+    assert!(
+        reports.iter().all(|it| (it.status, it.height) == expected),
+        "{reports:?}"
+    );
+}
+
+#[tokio::test]
+async fn funded_payment_commits_behind_a_sponsored_transfer_above_the_balance() {
+    let sponsored = Fields {
+        sponsor: Some(1),
+        ..FIRST
+    };
+    let transactions = [
+        sign_operation(
+            sponsored,
+            Operation::Transfer(&[Output::new(PAYEE, BALANCE + 1)]),
+        ),
+        sign_payment(Fields { nonce: 1, ..FIRST }),
+    ];
+    assert_eq!(
+        commit_all(&start_devnet(), &transactions).await,
+        [Some(9), Some(0)]
+    );
+}
