@@ -150,17 +150,20 @@ impl Store {
         Ok(WriteSet::new(self.layout, version.id, stripes.collect()))
     }
 
-    /// Hashes each top node separately, which bounds the time for which the stripe is locked.
+    /// Hashes each top node separately, which bounds the time for which the stripe is locked. They
+    /// have the oldest version's level: a node within a bucket would read it even without a change.
     fn summarize_restored(
         &self,
         version: &Arc<Version>,
         stripe_index: usize,
     ) -> Result<StripeSummary, StoreError> {
         let range = self.layout.get_stripe_range(stripe_index);
-        let ranges = (0..1 << TOP_LEVEL).map(|index| range.select_part(TOP_LEVEL, index));
-        let mut nodes = vec![Hash::ZERO; 1 << TOP_LEVEL];
+        let level = (self.find_oldest_version().get_summary(stripe_index))
+            .map_or(TOP_LEVEL, |summary| summary.top_nodes.len().ilog2() - 1);
+        let ranges = (0..1 << level).map(|index| range.select_part(level, index));
+        let mut nodes = vec![Hash::ZERO; 1 << level];
         nodes.extend(self.hash_ranges(version, stripe_index, ranges.collect())?);
-        for node in (1..1 << TOP_LEVEL).rev() {
+        for node in (1..1 << level).rev() {
             nodes[node] = hash_parent(&nodes.as_chunks().0[node]);
         }
         let leaf = match is_leaf(&nodes[1]) {

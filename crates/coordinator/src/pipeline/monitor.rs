@@ -66,6 +66,9 @@ pub(super) enum BackupCause {
     AdvancingStraggler,
     /// It makes no progress. Without credit, the backoff of retries paces such backups.
     IdleStraggler,
+    /// It has made no progress between two polls, so the alternative is a retry of the whole block.
+    /// Without credit, all such backups of a poll share one step of the backoff, as that retry would.
+    StalledStraggler,
 }
 
 pub(super) struct Decision {
@@ -368,6 +371,17 @@ impl Monitor {
         is_admitted
     }
 
+    /// Returns whether the backoff permits a backup for `cause` that the token bucket does not cover.
+    fn admit_without_credit(&mut self, now: Timestamp, cause: BackupCause) -> bool {
+        match cause {
+            BackupCause::StalledStraggler if self.last_resort_at == now => true,
+            BackupCause::StalledStraggler | BackupCause::IdleStraggler => {
+                self.admit_last_resort(now)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether a backup of `byte_count` may start for `cause`, and charges it.
     pub(super) fn admit_backup(
         &mut self,
@@ -377,7 +391,9 @@ impl Monitor {
     ) -> bool {
         let cost = match cause {
             BackupCause::NoWorkingHost => 0,
-            BackupCause::SlowHost | BackupCause::IdleStraggler => byte_count,
+            BackupCause::SlowHost | BackupCause::IdleStraggler | BackupCause::StalledStraggler => {
+                byte_count
+            }
             BackupCause::AdvancingStraggler => byte_count * ADVANCING_BACKUP_COST,
         };
         // A debt for a slice that finishes anyway would leave nothing for a failure.
@@ -388,8 +404,7 @@ impl Monitor {
         };
         if self.backup_credit_bytes >= min_credit as isize {
             self.backup_credit_bytes -= cost as isize;
-        } else if cost > 0 && !(cause == BackupCause::IdleStraggler && self.admit_last_resort(now))
-        {
+        } else if cost > 0 && !self.admit_without_credit(now, cause) {
             return false;
         }
         self.backup_count += 1;
@@ -470,14 +485,16 @@ impl Monitor {
             "an attempt is overdue"
         );
         let is_advancing = !is_stalled && hosts().any(HostEvidence::is_computing);
+        let is_stalled = is_stalled && !is_transferring;
         Decision {
             action,
             cause: match is_advancing {
                 true => BackupCause::AdvancingStraggler,
                 false if hosts().all(HostEvidence::is_unstarted) => BackupCause::NoWorkingHost,
+                false if is_stalled => BackupCause::StalledStraggler,
                 false => BackupCause::IdleStraggler,
             },
-            is_stalled: is_stalled && !is_transferring,
+            is_stalled,
             blame,
             is_advancing,
         }

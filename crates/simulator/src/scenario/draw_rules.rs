@@ -35,9 +35,48 @@ impl Scenario {
             }
         }
         let last_phase = Phase {
-            required_block_count: block_count + 5,
+            // `block_count` starts above the client's unacknowledged blocks. The forgotten nodes
+            // restart at the height, which must not add to the faults of a later phase.
+            required_block_count: self.client.window + block_count + 5,
             ..Phase::default()
         };
         self.phases.extend([phase, last_phase]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiroa_types::{Partitioning, Topology};
+
+    use super::*;
+    use crate::trace_scenario;
+
+    #[test]
+    fn forgotten_nodes_restart_before_a_later_phase_despite_a_backlog() {
+        let topology = Topology {
+            coordinator_count: 1,
+            shard_count: 1,
+            partitioning: Partitioning::new(1).unwrap(),
+            replica_count: 1,
+        };
+        let mut scenario = Scenario::new(0, topology);
+        (scenario.client.interval, scenario.client.window) = (millis(1), 40);
+        (
+            scenario.options.coordinator.pipeline_depth,
+            scenario.latency,
+        ) = (1, millis(5));
+        let random = &mut Random::new(0, 0);
+        while scenario.phases.len() == 1 {
+            scenario.draw_rules_change(random);
+        }
+        // The first fault is the schedule, so the operator forgets every node.
+        scenario.phases[1].faults.truncate(1);
+        scenario.phases.push(Phase::default());
+        let mut trace = Vec::new();
+        assert_eq!(trace_scenario(&scenario, &mut trace).violation, None);
+        let trace = String::from_utf8(trace).unwrap();
+        let (earlier_phases, last_phase) = trace.rsplit_once("a phase starts").unwrap();
+        let has_restart = |trace: &str| trace.contains("stops: cluster.toml has other rules");
+        assert_eq!([earlier_phases, last_phase].map(has_restart), [true, false]);
     }
 }

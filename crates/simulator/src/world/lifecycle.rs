@@ -165,6 +165,12 @@ impl World<'_> {
         let id = self.nodes[index].id;
         if matches!(id, NodeId::State { .. }) {
             self.checker.record_start(id);
+            // With an outdated cluster.toml, the node binds an empty disk to the replaced history.
+            let revision = &self.revisions[self.nodes[index].revision.stored];
+            if revision.history_id != self.checker.history_id {
+                let replica = self.checker.get_replica_mut(id);
+                replica.is_foreign |= replica.disk.export_files().is_empty();
+            }
         }
         let protocol_version = self.get_protocol_version(index);
         let mut process =
@@ -415,8 +421,7 @@ impl World<'_> {
             "stop.divergence"
         } else if replica.is_foreign && (replica.is_faulty || !has_disk_error) {
             replica.disk.wipe_contents();
-            // With an outdated cluster.toml, the node binds the empty disk to the replaced history.
-            (replica.is_foreign, replica.promised_epoch) = (has_old_history, 0);
+            (replica.is_foreign, replica.promised_epoch) = (false, 0);
             "stop.foreign_disk"
         } else if has_disk_error {
             "stop.disk_error"

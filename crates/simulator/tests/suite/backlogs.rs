@@ -8,7 +8,7 @@ use kiroa_simulator::{
     TrafficProfile, Workload, run_scenario,
 };
 
-use crate::support::{assert_run_passes, build_topology, millis};
+use crate::support::{assert_no_known_delay, assert_run_passes, build_topology, millis};
 
 /// The cluster starts, and the window adapts, before the blocks are counted.
 const WARM_UP_TIME: Duration = millis(6000);
@@ -239,6 +239,28 @@ fn lowest_block_commits_while_resubmitted_runs_saturate_the_links_of_the_shards(
         run_scenario(&scenario).violation.is_some()
     }));
     assert!(slow_seeds.len() <= 2, "{slow_seeds:?}");
+}
+
+/// A known issue; see docs/known-issues.md. Seed 57008595 at `7ea1eb7c`: heartbeats that exceed
+/// `max_control_bytes` precede the runs on the bulk links, and alone exceed their rate.
+#[test]
+#[should_panic(expected = "within the known bound: progress")]
+fn lowest_block_commits_while_large_heartbeats_saturate_the_links_of_the_shards() {
+    let mut scenario = build_resubmitting_scenario(NodeSet::Shards, limit_bulk_rate(24_000));
+    scenario.topology.shard_count = 2;
+    if let Workload::Generated(traffic) = &mut scenario.workload {
+        traffic.max_transactions = 48;
+    }
+    scenario.options.coordinator.min_slice_transactions = 3;
+    let client = &mut scenario.client;
+    (client.window, client.timeout) = (8, millis(1000));
+    (
+        client.speculation_probability,
+        client.forwarding_probability,
+    ) = (0.3, 0.5);
+    client.replacement_probability = 0.6;
+    scenario.phases[1].required_block_count = 10;
+    assert_no_known_delay(scenario, 0..80, millis(90_000));
 }
 
 /// The keys of replaced blocks keep arriving, and alone exceed the links' rate.

@@ -1,6 +1,7 @@
 //! Cases that about one random seed in 10,000 reached. Any new message changes what a seed does, so
 //! each test scripts its case, and runs seeds until enough of them have reached it.
 
+use kiroa_coordinator::Overlap;
 use kiroa_protocol::{JobClass, Stage};
 use kiroa_simulator::{
     DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Scenario, Trigger, Workload,
@@ -9,7 +10,8 @@ use kiroa_simulator::{
 use kiroa_types::NodeId::Shard;
 
 use crate::support::{
-    assert_run_passes, build_scenario, build_topology, create_fault, millis, name_replica,
+    assert_run_passes, assert_scenario_passes, build_scenario, build_topology, create_fault,
+    millis, name_replica,
 };
 
 const MAX_SEED_COUNT: u64 = 1000;
@@ -115,5 +117,63 @@ fn manifest_without_a_run_is_retried_despite_frequent_resubmissions() {
             scenario,
             "a resubmission restarts a watch is_admitted=false",
         )
+    });
+}
+
+/// Seed 57005721 at `7ea1eb7c`. The slices of shard 0 hang, and the token bucket covers no backup.
+#[test]
+fn stalled_slices_of_one_shard_get_their_backups_together_without_credit() {
+    let stall = FaultKind::StallJobs(Some(JobClass::Critical));
+    let faults = vec![Fault::new(millis(0), Fault::WHOLE_PHASE, Shard(0), stall)];
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(100), faults);
+    if let Workload::Generated(traffic) = &mut scenario.workload {
+        (traffic.account_count, traffic.max_transactions) = (128, 200);
+    }
+    let coordinator = &mut scenario.options.coordinator;
+    (coordinator.max_run_bytes, coordinator.backup_burst_bytes) = (600, 0);
+    // A chain would be retried instead.
+    (coordinator.overlap, coordinator.min_slice_transactions) = (Overlap::None, 1);
+    scenario.client.upload_probability = 1.0;
+    scenario.phases[1].required_block_count = 6;
+    assert_case_is_reached(scenario, 6, |scenario| {
+        assert_run_passes(scenario).get_count("node.backup_slices") >= 10
+    });
+}
+
+/// A known issue; see docs/known-issues.md. Seed 57007670 at `7ea1eb7c`: small blocks have equal
+/// batches, because some are empty.
+#[test]
+#[should_panic(expected = "backups without a fault")]
+fn equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup() {
+    let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(2000), Vec::new());
+    if let Workload::Generated(traffic) = &mut scenario.workload {
+        traffic.max_transactions = 2;
+    }
+    scenario.options.coordinator.pipeline_depth = 1;
+    let client = &mut scenario.client;
+    (client.interval, client.burst_length) = (millis(100), 4);
+    (
+        client.preload_probability,
+        client.batch_manifest_probability,
+    ) = (1.0, 1.0);
+    let coverage = assert_scenario_passes(scenario, &["client.batch_manifest"]);
+    let backup_count = coverage.get_count("node.backup_slices");
+    assert_eq!(backup_count, 0, "backups without a fault");
+}
+
+/// Seed 56000263 at `7ea1eb7c`. A voter of the new history loses its disk before its host has the
+/// recovery's `cluster.toml`, and copies the replica that the recovery did not reach.
+#[test]
+fn voter_that_is_wiped_with_an_outdated_configuration_stops_and_rejoins() {
+    let reached = NodeSet::Complement(NodeSet::from(name_replica(0, 1)).into());
+    let wipe = FaultKind::Crash(DiskOutcome::Wiped);
+    let faults = vec![
+        create_fault(100..1000, reached, FaultKind::Recover),
+        create_fault(145..146, name_replica(0, 2), wipe),
+    ];
+    let scenario = build_scenario(build_topology(1, 1, 1, 3), millis(1000), faults);
+    // Replica 1 stops once in each run.
+    assert_case_is_reached(scenario, 2, |scenario| {
+        assert_run_passes(scenario).get_count("stop.foreign_disk") > 1
     });
 }

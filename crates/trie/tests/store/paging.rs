@@ -3,8 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kiroa_trie::{MemoryUsage, SegmentLimits, Store, StoreError, decode_segment, encode_segments};
-use kiroa_types::{Hash, Key, StateVersion, Value};
+use kiroa_trie::{
+    MemoryUsage, RestoreLimits, SegmentLimits, Store, StoreError, decode_segment, encode_segments,
+};
+use kiroa_types::{Hash, Key, StateVersion, SubtreeRoot, Value};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -97,6 +99,26 @@ fn a_cold_key_costs_one_read_from_its_opening_to_its_root() {
     chain.store.read(GENESIS, &keys).unwrap();
     chain.commit_block(&create_credits(&keys));
     assert_eq!(chain.count_reads(), read_count);
+}
+
+/// Each stripe has fewer buckets than a large one has top nodes.
+#[test]
+fn restored_version_of_a_small_store_reads_only_the_buckets_of_its_changes() {
+    let mut chain = Chain::new(600, 10_000);
+    assert!(!chain.store.is_resident());
+    let block = create_credits(&chain.keys[..1]);
+    chain.commit_block(&block);
+    chain.store.prune(chain.version).unwrap();
+    let (read_count, encoded) = (chain.count_reads(), &chain.files.log[0].0);
+    let limits = RestoreLimits {
+        min_height: 0,
+        max_bytes: u64::MAX,
+    };
+    let read_block = |_| Ok::<_, StoreError>(Some((GENESIS, encoded.clone())));
+    let root = (chain.store).restore_version(GENESIS, SubtreeRoot::UNKNOWN, limits, read_block);
+    assert!(root.unwrap().is_some());
+    let read_count = chain.count_reads() - read_count;
+    assert!(read_count <= 3, "{read_count} reads");
 }
 
 #[test]
