@@ -74,6 +74,7 @@ fn files_of_every_version_open_and_survive_a_rewrite() {
         expected.targets[0].zones = (0..replica_count)
             .map(|replica| (replica, state_host.to_owned()))
             .collect();
+        expected.targets[0].hosts = expected.targets[0].zones.clone();
         assert_eq!(config.list_members(), expected);
         assert_eq!(open_text(&config.to_toml()).unwrap().config, config);
     }
