@@ -5,7 +5,7 @@
 - **Cause.** A checksum shows only that an object is what the writer stored. Nothing applied a write set to a state before a restore did.
 - **Fix.** The check of a base now takes any height. The writer brings each base to the next one, the first base of a span back to its start, and the latest to the end of the log.
   After a failure it begins a base if the latest height is affected, and finds the wrong write set by a binary search. It stores the object again without that write set.
-  The result is an ordinary gap, which every reader already handles, including `71430b70`. The heights on both sides stay restorable.
+  The result is an ordinary gap, which every reader already handles, including `71430b70`. That removal [lost heights, and was replaced](backup-removal-loses-heights.md).
 - **A right root at the end proves too little.** With the change feed or paged records, a change replaces the value, so the next one hides a wrong or missing change. Those entries have the old value, so the check compares it. That also makes the search monotonic.
 
 | option | verdict |

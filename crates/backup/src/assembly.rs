@@ -155,7 +155,10 @@ impl Target {
             if let Ok(stored) = separate_damage(store.read_object(TARGET_NAME))?
                 && let Ok(target) = selector.check_target(stored.body)
             {
-                return Ok(target);
+                return Ok(Self {
+                    failed_source_names: stored.chunks,
+                    ..target
+                });
             }
         }
         let mut causes = Vec::new();
@@ -165,8 +168,11 @@ impl Target {
                 .and_then(|it| selector.check_target(it))
             {
                 Ok(target) => {
+                    let failed_sources = sources[..causes.len()].iter();
                     return Ok(Self {
-                        failed_source_count: causes.len(),
+                        failed_source_names: failed_sources
+                            .map(|it| it.format_name().into())
+                            .collect(),
                         ..target
                     });
                 }
@@ -200,12 +206,12 @@ impl<'a> Assembly<'a> {
                 }
             }
         }
-        store.write_object(TARGET_NAME, &target, Vec::new())?;
+        store.write_object(TARGET_NAME, &target, target.failed_source_names.clone())?;
         let Target {
             rooted,
             runtime: runtime_name,
             rules,
-            failed_source_count,
+            failed_source_names,
         } = target.clone();
         let staged =
             StagedSnapshot::open(directory.join("state"), rooted.header, runtime_name, rules)?;
@@ -239,7 +245,9 @@ impl<'a> Assembly<'a> {
         }
         // A validator that is silent or below the height would fail only after its timeout.
         let cursors = assembly.cursors.make_contiguous();
-        cursors.sort_by_key(|&(source_index, _)| source_index < failed_source_count);
+        cursors.sort_by_key(|&(index, _)| {
+            failed_source_names.contains(&sources[index].format_name().into())
+        });
         Ok(assembly)
     }
 

@@ -13,6 +13,7 @@ use crate::{
     base::{BaseIndex, PartName},
     error::{MISSING_REASON, Result},
     log::LogName,
+    log_progress::LogProgress,
     object::report_damage,
     store::{Content, Store},
 };
@@ -28,6 +29,22 @@ pub(crate) struct Head {
 
 impl Head {
     pub(crate) const NAME: &str = "head";
+}
+
+/// What has failed a check although its checksums are right. It stays in the backup, because some
+/// heights may restore from it, and a restore verifies its result. No listed height relies on it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Exclusions {
+    pub(crate) write_set_heights: BTreeSet<u64>,
+    pub(crate) base_heights: BTreeSet<u64>,
+}
+
+impl Content<Head> {
+    /// Returns what the writer has stored about its checks, which an older release does not store.
+    pub(crate) fn decode_check_results(&self) -> (LogProgress, Exclusions) {
+        let results = self.chunks.get(1).map(|it| postcard::from_bytes(it));
+        results.and_then(Result::ok).unwrap_or_default()
+    }
 }
 
 /// Returns whether `name` is that of an object of a backup.
@@ -48,6 +65,7 @@ pub(crate) struct Catalog {
     /// The objects that cannot be read. No height relies on them, but they stay
     /// until they are replaced or expire, because the failure may be temporary.
     pub(crate) unreadable_names: BTreeSet<String>,
+    pub(crate) exclusions: Exclusions,
 }
 
 /// Returns the description of damage in place of that error.
@@ -200,7 +218,16 @@ impl Catalog {
     /// Records that the index of `base` was written.
     pub(crate) fn insert_base(&mut self, base: BaseIndex) {
         (self.unreadable_names).remove(&BaseIndex::format_name(base.height));
+        self.exclusions.base_heights.remove(&base.height);
         self.bases.insert(base.height, Ok(base));
+    }
+
+    /// Replaces the objects with those of `other`, and keeps the exclusions.
+    pub(crate) fn replace_objects(&mut self, other: Self) {
+        *self = Self {
+            exclusions: std::mem::take(&mut self.exclusions),
+            ..other
+        };
     }
 
     /// Returns whether `name` is one of the parts or log objects.
@@ -232,7 +259,7 @@ impl Catalog {
     }
 
     /// Lists the heights of each part of the log without a gap, in ascending order.
-    pub(crate) fn list_spans(&self) -> Vec<RangeInclusive<u64>> {
+    pub(crate) fn list_stored_spans(&self) -> Vec<RangeInclusive<u64>> {
         let mut spans: Vec<RangeInclusive<u64>> = Vec::new();
         for name in self.iter_readable_log() {
             match spans
@@ -246,8 +273,24 @@ impl Catalog {
         spans
     }
 
-    /// Iterates over the intact bases that the log of `span` brings to any of its heights.
-    pub(crate) fn iter_bases(
+    /// Like [`Self::list_stored_spans`], but each excluded write set is a gap too.
+    pub(crate) fn list_spans(&self) -> Vec<RangeInclusive<u64>> {
+        let mut spans = Vec::new();
+        for span in self.list_stored_spans() {
+            let mut start = *span.start();
+            for &height in self.exclusions.write_set_heights.range(span.clone()) {
+                if height > start {
+                    spans.push(start..=height - 1);
+                    start = height;
+                }
+            }
+            spans.push(start..=*span.end());
+        }
+        spans
+    }
+
+    /// Iterates over the intact bases that the log of the stored `span` brings to any of its heights.
+    pub(crate) fn iter_stored_bases(
         &self,
         span: &RangeInclusive<u64>,
     ) -> impl DoubleEndedIterator<Item = &BaseIndex> + use<'_> {
@@ -256,6 +299,31 @@ impl Catalog {
             .filter_map(|(_, base)| base.as_ref().ok())
             .filter(move |base| base.find_highest_height() <= last_height)
             .filter(|base| base.parts.iter().all(|it| self.is_readable(it)))
+    }
+
+    /// Iterates over the bases that are not excluded and have their highest height in `span`. A base
+    /// is checked at that height, which covers the changes that it needs of any write set below `span`.
+    pub(crate) fn iter_bases(
+        &self,
+        span: &RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &BaseIndex> + use<'_> {
+        let (start, end) = span.clone().into_inner();
+        let has_log = move |base: &&BaseIndex| {
+            let has_heights =
+                |it: &RangeInclusive<u64>| it.contains(&base.height) && it.contains(&start);
+            base.height >= start || self.list_stored_spans().iter().any(has_heights)
+        };
+        self.iter_stored_bases(&(0..=end))
+            .filter(move |base| base.find_highest_height() >= start)
+            .filter(|base| !self.exclusions.base_heights.contains(&base.height))
+            .filter(has_log)
+    }
+
+    /// Lists the heights that have a base and its log, which may be excluded, in ascending order.
+    pub(crate) fn list_stored_heights(&self) -> Vec<RangeInclusive<u64>> {
+        let mut spans = self.list_stored_spans();
+        spans.retain(|span| self.iter_stored_bases(span).next().is_some());
+        spans
     }
 
     /// Lists the heights that can be restored, in ascending order.
@@ -339,6 +407,16 @@ pub(crate) mod tests {
             [2, 3, 6, 8, 13, 14].map(find_end),
             [None, Some(9), Some(7), Some(9), None, Some(20)]
         );
+    }
+
+    #[test]
+    fn exclusions_reduce_the_covered_heights_but_not_the_stored_ones() {
+        let mut catalog = create_catalog(&[(2, 40), (50, 60)], &[(5, 12), (30, 30), (38, 52)]);
+        catalog.exclusions.write_set_heights = [2, 8, 20, 35, 40, 50].into();
+        assert_eq!(catalog.list_covered_heights(), [8..=19, 20..=34]);
+        catalog.exclusions.base_heights.insert(30);
+        assert_eq!(catalog.list_covered_heights(), [8..=19]);
+        assert_eq!(catalog.list_stored_heights(), [2..=40]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The objects of the log, each with the write sets of consecutive blocks.
 
-use std::{fmt, ops::RangeInclusive};
+use std::fmt;
 
 use bytes::Bytes;
 use kiroa_types::{Header, Rules, SubtreeRoot};
@@ -147,27 +147,6 @@ impl LogBatch {
             parent_height: self.body.headers[0].get_height(),
             last_height: self.body.get_last_header().get_height(),
         }
-    }
-
-    /// Returns the object with the headers of `heights`, which this one of `store` must have.
-    pub(crate) fn select_heights(
-        &self,
-        store: &Store,
-        heights: RangeInclusive<u64>,
-    ) -> Result<Self> {
-        let name = self.get_name();
-        let [start, end] =
-            [heights.start(), heights.end()].map(|it| (it - name.parent_height) as usize);
-        let parts = self
-            .chunks
-            .iter()
-            .map(|chunk| Ok(decode_write_sets(store, name, chunk)?[start..end].to_vec()));
-        let body = LogIndex {
-            runtime: self.body.runtime.clone(),
-            rules: self.body.rules.truncate_above(*heights.end()),
-            headers: self.body.headers[start..=end].to_vec(),
-        };
-        Ok(Self::from_parts(body, &parts.collect::<Result<Vec<_>>>()?))
     }
 
     /// Returns the size of the object.

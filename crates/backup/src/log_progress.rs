@@ -48,7 +48,7 @@ pub(crate) fn list_replays(catalog: &Catalog) -> Vec<Replay> {
     replays
 }
 
-/// The second chunk of the head. An older release ignores it, and its next head drops it.
+/// Part of the second chunk of the head. An older release ignores it, and its next head drops it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LogProgress {
     /// Ascending and disjoint. Each write set between two heights of one range has passed a check.

@@ -1,7 +1,8 @@
 //! The backups and validators from which a state is assembled.
 
-use std::{ops::RangeInclusive, sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::SystemTime};
 
+use bytes::Bytes;
 use kiroa_storage::{MAX_HEADER_RANGE, RangeRecords};
 use kiroa_types::{Hash, Header, Rules};
 use serde::{Deserialize, Serialize};
@@ -23,9 +24,9 @@ pub struct Target {
     pub(crate) runtime: String,
     /// The rules up to the target's height.
     pub(crate) rules: Rules,
-    /// The number of sources that have failed before one has supplied it.
+    /// The sources that have failed before one has supplied it. They are the chunks of its stored form.
     #[serde(skip)]
-    pub(crate) failed_source_count: usize,
+    pub(crate) failed_source_names: Vec<Bytes>,
 }
 
 impl Target {
@@ -68,7 +69,10 @@ impl Backup {
         let head = read_head(&store)?;
         let chunk = head.as_ref().ok().and_then(|it| it.chunks.first());
         let settings = chunk.map(|it| String::from_utf8_lossy(it).into_owned());
-        let catalog = Catalog::load(&store)?;
+        let mut catalog = Catalog::load(&store)?;
+        if let Ok(head) = &head {
+            (_, catalog.exclusions) = head.decode_check_results();
+        }
         if head.is_err() && catalog.log.is_empty() {
             return Err(BackupError::NotCovered(format!(
                 "{} has no backup",
@@ -91,6 +95,7 @@ impl Backup {
     /// Lists the height and the time of completion of each intact base.
     pub fn list_bases(&self) -> Vec<(u64, SystemTime)> {
         let bases = self.catalog.bases.values().flatten();
+        let bases = bases.filter(|it| !self.catalog.exclusions.base_heights.contains(&it.height));
         bases.map(|base| (base.height, base.completed_at)).collect()
     }
 
@@ -115,9 +120,12 @@ impl Backup {
         }) = self.head
             && covered_height < Some(height)
         {
-            causes.push(format!(
-                "it once covered height {height}, so objects are missing"
-            ));
+            causes.push(match self.find_stored_height() < Some(height) {
+                true => format!("it once covered height {height}, so objects are missing"),
+                false => {
+                    format!("height {height} needs a write set or base that has failed a check")
+                }
+            });
         }
         causes
     }
@@ -162,22 +170,37 @@ impl Backup {
         ))
     }
 
-    /// Lists the bases from which `height` can be restored, beginning with the nearest.
+    /// Lists the bases from which `height` may be restored, beginning with the nearest that needs
+    /// nothing that is excluded.
     fn list_bases_for(&self, height: u64) -> Result<Vec<&BaseIndex>> {
-        let mut spans = self.list_covered_heights().into_iter();
-        let span = spans.find(|span| span.contains(&height));
+        let find_span =
+            |spans: Vec<RangeInclusive<u64>>| spans.into_iter().find(|it| it.contains(&height));
+        let span = find_span(self.catalog.list_stored_heights());
         let span = span.ok_or_else(|| self.report_uncovered(&format!("height {height}")))?;
-        let mut bases = Vec::from_iter(self.catalog.iter_bases(&span));
-        bases.sort_by_key(|base| base.height.abs_diff(height));
+        let covering_bases = find_span(self.catalog.list_spans())
+            .into_iter()
+            .flat_map(|it| self.catalog.iter_bases(&it));
+        let covering_heights = BTreeSet::from_iter(covering_bases.map(|it| it.height));
+        let mut bases = Vec::from_iter(self.catalog.iter_stored_bases(&span));
+        bases.sort_by_key(|it| {
+            (
+                !covering_heights.contains(&it.height),
+                it.height.abs_diff(height),
+            )
+        });
         Ok(bases)
     }
 
-    /// Returns the highest covered height, unless the backup has or may have lost a later one.
+    /// Returns the highest height that has a base and its log.
+    fn find_stored_height(&self) -> Option<u64> {
+        self.catalog.list_stored_heights().pop().map(|it| *it.end())
+    }
+
+    /// Returns the highest stored height, unless the backup has or may have lost a later one.
     fn find_latest_height(&self) -> Result<u64> {
-        let covered_height = self.list_covered_heights().pop().map(|it| *it.end());
         let is_latest =
             |&height: &u64| self.head.as_ref().is_ok_and(|it| it.height <= Some(height));
-        covered_height
+        self.find_stored_height()
             .filter(is_latest)
             .ok_or_else(|| self.report_uncovered("its latest height"))
     }
@@ -223,7 +246,7 @@ impl Backup {
                     rooted,
                     runtime,
                     rules,
-                    failed_source_count: 0,
+                    failed_source_names: Vec::new(),
                 });
             }
         }
@@ -287,7 +310,7 @@ fn find_validator_target(cluster: &ClusterReader, selector: Selector) -> Result<
         rooted,
         runtime,
         rules: rules.truncate_above(height),
-        failed_source_count: 0,
+        failed_source_names: Vec::new(),
     })
 }
 

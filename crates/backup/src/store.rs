@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use kiroa_types::HistoryId;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, local::LocalFileSystem};
+use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{runtime::Handle, task::JoinHandle};
@@ -379,7 +379,7 @@ impl Store {
         let mut previous_downloads = std::mem::take(&mut *downloads);
         for name in &names {
             let (objects, path) = (self.objects.clone(), name.as_str().into());
-            let download = async move { download_object(&*objects, &path).await };
+            let download = async move { Ok(download_object(&*objects, &path, None).await?.1) };
             let task = previous_downloads.remove(name);
             downloads.insert(
                 name.clone(),
@@ -405,18 +405,12 @@ impl Store {
     pub(crate) fn read_index<T: DeserializeOwned>(&self, name: &str) -> Result<Object<T>> {
         let read_prefix = |byte_count: u64| {
             let result = self.runtime.block_on(async {
-                let (path, options) = (
-                    name.into(),
-                    GetOptions::new().with_range(Some(0..byte_count)),
-                );
-                let response = match self.objects.get_opts(&path, options).await {
+                let path = name.into();
+                match download_object(&*self.objects, &path, Some(0..byte_count)).await {
                     // No range of an empty object is valid.
-                    Err(_) if self.objects.head(&path).await?.size == 0 => {
-                        return Ok((0, Bytes::new()));
-                    }
-                    result => result?,
-                };
-                Ok((response.meta.size, response.bytes().await?))
+                    Err(_) if self.objects.head(&path).await?.size == 0 => Ok((0, Bytes::new())),
+                    result => result,
+                }
             });
             result.map_err(|error| self.convert_read_error(name, error))
         };
@@ -431,8 +425,10 @@ impl Store {
     /// Reads a range of each of some objects concurrently. No range may be empty.
     pub(crate) fn read_ranges(&self, ranges: Vec<(String, Range<u64>)>) -> Result<Vec<Bytes>> {
         let reads = ranges.into_iter().map(async |(name, range)| {
-            let result = self.objects.get_range(&name.as_str().into(), range).await;
-            result.map_err(|error| self.convert_read_error(&name, error))
+            let result = download_object(&*self.objects, &name.as_str().into(), Some(range)).await;
+            Ok(result
+                .map_err(|error| self.convert_read_error(&name, error))?
+                .1)
         });
         self.runtime.block_on(future::try_join_all(reads))
     }

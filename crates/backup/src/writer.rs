@@ -110,12 +110,14 @@ impl BackupWriter {
         let store = Store::create_locked(runtime, location, is_object_name, protocol_version)?;
         store.check_history("the cluster", cluster.get_config().history_id)?;
         let stored_head = read_head(&store)?.ok();
-        let progress_chunk = stored_head.as_ref().and_then(|it| it.chunks.get(1));
-        let progress = progress_chunk.and_then(|it| postcard::from_bytes(it).ok());
-        let log_checker =
-            LogChecker::new(progress.unwrap_or_default(), options.max_base_rate.get());
+        let check_results = stored_head.as_ref().map(|it| it.decode_check_results());
+        let (progress, exclusions) = check_results.unwrap_or_default();
+        let log_checker = LogChecker::new(progress, options.max_base_rate.get());
         let mut writer = Self {
-            catalog: Catalog::default(),
+            catalog: Catalog {
+                exclusions,
+                ..Catalog::default()
+            },
             next_listing_at: Instant::now(),
             has_head: false,
             head: stored_head.map(|it| it.body).unwrap_or(Head {
@@ -170,9 +172,9 @@ impl BackupWriter {
     }
 
     fn write_head(&mut self, head: Head) -> Result<()> {
-        let progress = postcard::to_stdvec(&self.log_checker.progress);
-        let progress = progress.expect("stored types have a postcard encoding");
-        let chunks = vec![self.format_settings()?.into(), progress.into()];
+        let results = postcard::to_stdvec(&(&self.log_checker.progress, &self.catalog.exclusions));
+        let results = results.expect("stored types have a postcard encoding");
+        let chunks = vec![self.format_settings()?.into(), results.into()];
         self.store.write_object(Head::NAME, &head, chunks)?;
         (self.head, self.has_head) = (head, true);
         self.update_metrics();
@@ -330,6 +332,7 @@ impl BackupWriter {
         last_part_height.filter(|&height| {
             self.is_new_base_height(height)
                 && self.catalog.is_readable(&BaseIndex::format_name(height))
+                && !self.catalog.exclusions.base_heights.contains(&height)
         })
     }
 

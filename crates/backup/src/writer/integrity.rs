@@ -38,7 +38,7 @@ impl BackupWriter {
             let mut unreadable_names = std::mem::take(&mut self.catalog.unreadable_names);
             unreadable_names.retain(|name| catalog.has_object(name));
             catalog.unreadable_names.append(&mut unreadable_names);
-            self.catalog = catalog;
+            self.catalog.replace_objects(catalog);
             self.restart_from_catalog()?;
         }
         self.next_listing_at = Instant::now() + start.elapsed() * LISTING_PAUSE_FACTOR;
@@ -53,7 +53,7 @@ impl BackupWriter {
         let result = self.find_log_end();
         self.update_metrics();
         // The next listing must differ too.
-        result.inspect_err(|_| self.catalog = Catalog::default())
+        result.inspect_err(|_| self.catalog.replace_objects(Catalog::default()))
     }
 
     /// Sets `log_end`. It quarantines the damaged objects at the end and skips the unreadable ones,
@@ -117,16 +117,28 @@ impl BackupWriter {
         Ok(true)
     }
 
-    /// Removes `base`, whose records are wrong although their checksums are right.
+    /// Stops relying on `base`, whose records or write sets are wrong although their checksums are right.
+    /// A complete base stays for the heights that it may restore, unless its successor needs its name.
     pub(super) fn discard_base(&mut self, base: &BaseIndex) -> Result<()> {
         tracing::warn!(
             height = base.height,
             "discarding a base that has failed its check"
         );
+        let is_complete = self.catalog.bases.contains_key(&base.height);
+        if is_complete
+            && self
+                .catalog
+                .iter_readable_log()
+                .any(|it| it.last_height > base.height)
+        {
+            self.catalog.exclusions.base_heights.insert(base.height);
+            self.restart_from_catalog()?;
+            return self.write_head(self.head);
+        }
         let parts = self.catalog.parts.iter();
         let parts = parts.filter(|it| it.base_height == base.height);
         let names = Vec::from_iter(parts.map(ToString::to_string));
-        if self.catalog.bases.contains_key(&base.height) {
+        if is_complete {
             for name in [BaseIndex::format_name(base.height)].iter().chain(&names) {
                 self.store.quarantine_object(name)?;
             }
@@ -217,6 +229,7 @@ impl BackupWriter {
             parts,
             bases,
             unreadable_names,
+            ..
         } = &mut self.catalog;
         let is_obsolete = |height: &u64, base: &Result<BaseIndex, String>| {
             *height < min_height

@@ -1,4 +1,4 @@
-//! Replaying the log on the bases, and removing each write set that turns out to be wrong.
+//! Replaying the log on the bases, and excluding each write set that turns out to be wrong.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -7,7 +7,6 @@ use crate::{
     BackupError,
     base_check::BaseCheck,
     error::Result,
-    log::LogBatch,
     log_progress::{LogProgress, Replay, list_replays},
     metrics::measure_age,
 };
@@ -28,10 +27,14 @@ struct Search {
 
 impl Search {
     fn select_height(&self) -> u64 {
+        let (base, height) = (&self.replay.base, self.replay.height);
+        let highest_height = base.find_highest_height();
         match (self.passed_height, self.failed_height) {
-            (_, None) => self.replay.height,
+            // Going back applies no changes to the lower segments, which the highest height needs.
+            (None, None) if height.max(base.height) < highest_height => highest_height,
+            (_, None) => height,
             // The base itself may be wrong.
-            (None, Some(_)) => self.replay.base.find_highest_height(),
+            (None, Some(_)) => highest_height,
             (Some(passed), Some(failed)) => passed.midpoint(failed),
         }
     }
@@ -115,7 +118,9 @@ impl BackupWriter {
         let check = (search.check.take()).unwrap_or_else(|| self.start_check(base, height));
         match check.wait_for_result(timeout) {
             None => search.check = Some(check),
-            Some(Ok(byte_count)) if search.failed_height.is_none() => {
+            Some(Ok(byte_count))
+                if height == search.replay.height && search.failed_height.is_none() =>
+            {
                 let checker = &mut self.log_checker;
                 checker.progress.insert_heights(search.replay.get_heights());
                 if search.replay.is_log_end {
@@ -149,33 +154,22 @@ impl BackupWriter {
         }
         match search.passed_height.zip(search.failed_height) {
             Some((passed, failed)) if passed.abs_diff(failed) == 1 => {
-                self.remove_write_set(passed.max(failed))?;
+                self.exclude_write_set(passed.max(failed))?;
             }
             _ => self.log_checker.search = Some(search),
         }
         Ok(true)
     }
 
-    /// Replaces each object that has the write set of `height` with its blocks below and above that
-    /// one. The log then has a gap, which every reader knows how to treat.
-    fn remove_write_set(&mut self, height: u64) -> Result<()> {
+    /// Treats the write set of `height` as a gap, without changing its object.
+    fn exclude_write_set(&mut self, height: u64) -> Result<()> {
         tracing::warn!(
             height,
-            "removing a wrong write set, so the backup has a gap"
+            "excluding a wrong write set, so the backup has a gap"
         );
-        let names = self.catalog.iter_readable_log();
-        for name in Vec::from_iter(names.filter(|it| it.has_write_set(height))) {
-            let batch: LogBatch = self.store.read_object(&name.to_string())?;
-            // Even an object without blocks keeps the writer from fetching the same write set again.
-            for heights in [name.parent_height..=height - 1, height..=name.last_height] {
-                let part = batch.select_heights(&self.store, heights)?;
-                part.write_to(&self.store)?;
-                self.catalog.insert_log_object(part.get_name());
-            }
-            self.store.quarantine_object(&name.to_string())?;
-            self.catalog.log.remove(&name);
-        }
+        self.catalog.exclusions.write_set_heights.insert(height);
         self.metrics.0.lock().gap_count += 1;
-        self.restart_from_catalog()
+        self.restart_from_catalog()?;
+        self.write_head(self.head)
     }
 }

@@ -97,9 +97,15 @@ fn starting_backup_replaces_a_base_without_its_root() {
     forge_part(&get_first_part(&location));
     let (_backup, ports) = start_backup(&fixture);
     wait_for_error(&ports);
+    // A failed replay counts as an error before it has shown that the base is the cause.
+    wait_until("the backup lists only the new base", || {
+        let output = create_restore_command(&location, "--list").output();
+        let output = String::from_utf8(output.unwrap().stdout).unwrap();
+        let bases = Vec::from_iter(output.lines().filter(|it| it.starts_with("base")));
+        matches!(bases[..], [line] if line.starts_with("base     6,"))
+    });
     wait_for_coverage(&location, &["2 to 6"]);
     assert_creates_height(create_restore_command(&location, ""), 6);
-    assert!(location.join("damaged/bases/000000000002").exists());
 }
 
 #[test]

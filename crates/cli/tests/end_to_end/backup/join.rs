@@ -177,6 +177,32 @@ fn join_does_not_wait_for_a_validator_that_is_below_the_trusted_height() {
 }
 
 #[test]
+fn repeated_join_does_not_wait_for_a_validator_that_lacked_the_header() {
+    let [lagging, current] = [2, 4].map(|height| {
+        let fixture = Fixture::start("dense", "--shards 1 --partitions 1");
+        fixture.submit_prefix(height);
+        fixture
+    });
+    let sources = [&lagging, &current].map(|it| ("--validator", it.cluster.directory.as_path()));
+    let (header_hash, directory) = (get_header_hash(&current), TempDir::new().unwrap());
+    let create_command = || {
+        let mut command = create_join_command(&header_hash, &sources);
+        command.args(["--json", "--timeout", "1h", "--dir"]);
+        command.arg(directory.path());
+        command
+    };
+    // The first run fails after it has stored the header, because it cannot create this directory.
+    let obstacle = directory.path().join("state.partial/state");
+    fs::create_dir(obstacle.parent().unwrap()).unwrap();
+    fs::write(&obstacle, "").unwrap();
+    assert_refused(&mut create_command(), "state.partial/state");
+    assert!(obstacle.with_file_name("target").exists());
+    fs::remove_file(obstacle).unwrap();
+    let summary = parse_lines(&run_successfully(&mut create_command())).remove(0);
+    assert_eq!(summary["header_hash"], header_hash);
+}
+
+#[test]
 fn repeated_restore_brings_the_fetched_ranges_to_the_new_latest_height() {
     let fixture = Fixture::start(
         "dense",

@@ -59,7 +59,7 @@ fn assert_restores_exactly(location: &Path, spans: &[(usize, usize)]) {
 }
 
 #[test]
-fn backup_removes_a_wrong_write_set_and_covers_the_later_heights_with_a_new_base() {
+fn backup_excludes_a_wrong_write_set_and_covers_the_later_heights_with_a_new_base() {
     for (height, is_continuous) in [(4, false), (8, false), (6, true)] {
         let fixture = create_backup("");
         let location = get_location(&fixture);
@@ -73,11 +73,7 @@ fn backup_removes_a_wrong_write_set_and_covers_the_later_heights_with_a_new_base
             back_up_prefix(&fixture, 8, "");
         }
         assert_restores_exactly(&location, &[(2, height - 1), (height, 8)]);
-        assert!(
-            location
-                .join("damaged/log/000000000002-000000000008")
-                .exists()
-        );
+        assert!(!location.join("damaged").exists());
     }
 }
 
@@ -124,6 +120,66 @@ fn backup_finds_a_wrong_value_that_the_next_block_replaces() {
     assert_creates_height(create_restore_command(&location, ""), 8);
     back_up_prefix(&fixture, 8, "");
     assert_restores_exactly(&location, &[(2, wrong_height - 1), (wrong_height, 8)]);
+
+    // The height is no longer listed without the new base, but it restores as it did before.
+    fs::remove_file(location.join("bases/000000000008")).unwrap();
+    wait_for_coverage(&location, &[&format!("2 to {}", wrong_height - 1)]);
+    assert_refused(
+        &mut create_restore_command(&location, "--list"),
+        "height 8 needs a write set or base that has failed a check",
+    );
+    assert_creates_height(create_restore_command(&location, ""), 8);
+}
+
+/// Backs up heights 2 to 8 with a base whose lower keys have height 2, and whose higher ones have height 8.
+/// Then it removes the changes of block 6 to the keys that have `segment_height`.
+fn create_backup_with_resumed_base(segment_height: u64) -> Fixture {
+    let layout = format!("--shards 1 --partitions 1 {SMALL_PIECES}");
+    let fixture = Fixture::start("dense", &layout);
+    let location = get_location(&fixture);
+    back_up_prefix(&fixture, 2, "--max-base-rate 8000");
+    let parts = list_files(&location.join("segments"));
+    assert!(parts.len() >= 4, "{parts:?}");
+    let higher_parts = &parts[parts.len() / 2..];
+    for path in higher_parts {
+        fs::remove_file(path).unwrap();
+    }
+    fs::remove_file(location.join("bases/000000000002")).unwrap();
+    back_up_prefix(&fixture, 8, "");
+    let name = higher_parts[0].file_name().unwrap().to_str().unwrap();
+    let key_byte = usize::from_str_radix(&name[..2], 16).unwrap();
+    rewrite_write_sets(&location, |parts| {
+        let parts = match segment_height {
+            2 => &mut parts[..key_byte],
+            _ => &mut parts[key_byte + 1..],
+        };
+        parts.iter_mut().for_each(|it| it[6 - 3].clear());
+    });
+    remove_check_progress(&location);
+    fixture
+}
+
+#[test]
+fn base_that_was_copied_across_a_wrong_write_set_covers_the_later_heights() {
+    let fixture = create_backup_with_resumed_base(8);
+    let location = get_location(&fixture);
+    assert_creates_height(create_restore_command(&location, ""), 8);
+    back_up_prefix(&fixture, 8, "");
+    assert_restores_exactly(&location, &[(6, 8)]);
+    assert_eq!(
+        list_files(&location.join("bases")),
+        [location.join("bases/000000000002")]
+    );
+}
+
+#[test]
+fn base_that_fails_because_of_a_wrong_write_set_still_restores_the_earlier_heights() {
+    let fixture = create_backup_with_resumed_base(2);
+    let location = get_location(&fixture);
+    assert_creates_height(create_restore_command(&location, "--height 5"), 5);
+    back_up_prefix(&fixture, 8, "");
+    assert_restores_exactly(&location, &[(6, 8)]);
+    assert_creates_height(create_restore_command(&location, "--height 5"), 5);
 }
 
 #[test]
