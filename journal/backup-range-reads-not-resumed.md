@@ -5,4 +5,4 @@
 - **Cause.** [The replay](backup-replays-its-log.md) reads up to 128 MiB of the log in one range request. Only whole objects went through `download_object`, and `object_store` resumes a request at most 10 times.
   The read of a large index had the same limit.
 - **Fix.** `download_object` takes a range, and every read of the store uses it.
-- **Test.** `download_of_a_range_resumes_up_to_its_end_or_that_of_the_object`.
+- **Tests.** `backup_completes_its_checks_although_each_range_request_is_interrupted`, `download_of_a_range_resumes_up_to_its_end_or_that_of_the_object`.

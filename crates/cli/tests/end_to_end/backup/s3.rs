@@ -1,6 +1,12 @@
 //! A backup in a real S3 server, SeaweedFS.
 
-use std::fs::File;
+use std::{
+    fs::File,
+    io::Read,
+    net::{Shutdown, TcpListener},
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    thread,
+};
 
 use super::*;
 
@@ -100,6 +106,66 @@ impl Drop for S3Server {
             }
         }
     }
+}
+
+/// Forwards between `client` and `server`, and closes both after 4 KiB of a response to a range request.
+fn forward_connection(mut client: &TcpStream, mut server: &TcpStream) {
+    let (remaining_bytes, mut buffer) = (&AtomicUsize::new(usize::MAX), [0; 1 << 16]);
+    let find_text = |bytes: &[u8], text: &[u8]| {
+        (bytes.windows(text.len())).position(|it| it.eq_ignore_ascii_case(text))
+    };
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            while let Ok(length @ 1..) = client.read(&mut buffer) {
+                let is_range = find_text(&buffer[..length], b"\r\nrange: bytes=").is_some();
+                remaining_bytes.store(if is_range { 4096 } else { usize::MAX }, SeqCst);
+                server.write_all(&buffer[..length]).ok();
+            }
+            server.shutdown(Shutdown::Both).ok();
+        });
+        while let Ok(length @ 1..) = server.read(&mut buffer) {
+            let bytes = &mut buffer[..length.min(remaining_bytes.load(SeqCst))];
+            let byte_count = remaining_bytes.fetch_sub(bytes.len(), SeqCst);
+            // Without this header, `object_store` skips its own 10 attempts, which take many seconds.
+            if let Some(index) = find_text(bytes, b"\r\netag:").filter(|_| byte_count <= 4096) {
+                bytes[index + 2] = b'X';
+            }
+            if client.write_all(bytes).is_err() || bytes.len() < length {
+                break;
+            }
+        }
+        client.shutdown(Shutdown::Both).ok();
+    });
+}
+
+#[test]
+#[ignore = "needs SeaweedFS, which .ci/run installs"]
+fn backup_completes_its_checks_although_each_range_request_is_interrupted() {
+    let (server, fixture) = (
+        S3Server::start(),
+        Fixture::start("dense", "--shards 1 --partitions 1"),
+    );
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let port = server.ports.base_port;
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+            thread::spawn(move || forward_connection(&client, &server));
+        }
+    });
+    for height in [2, 8] {
+        fixture.submit_prefix(height);
+        let command = fixture.create_command(&format!("backup --once --to {LOCATION}"));
+        run_successfully(
+            server
+                .configure_command(command)
+                .env("AWS_ENDPOINT", &endpoint),
+        );
+    }
+    let mut command = server.configure_command(create_restore_command(LOCATION.as_ref(), ""));
+    command.env("AWS_ENDPOINT", &endpoint);
+    assert_creates_height(command, 8);
 }
 
 #[test]
