@@ -157,9 +157,12 @@ impl<'a> Envelope<'a> {
     }
 
     /// Returns whether the operation succeeds whenever the transaction uses its nonce and the
-    /// balances cover [`Self::list_debits`].
+    /// accounts in [`Self::list_debits`] are not frozen and cover their amounts.
     pub fn needs_only_funds(&self) -> bool {
-        matches!(self.0.body.operation, Operation::Transfer(_))
+        matches!(
+            self.0.body.operation,
+            Operation::Transfer(_) | Operation::Exchange(_)
+        )
     }
 
     /// Returns the restriction that a successful operation imposes.
@@ -177,7 +180,8 @@ impl<'a> Envelope<'a> {
     }
 
     /// Returns whether `is_imposed` holds for a restriction that can change whether the transaction
-    /// uses its nonce. `is_exempt` says that it has no fee and a permitted sender.
+    /// uses its nonce, or that freezes the payer of a leg. `is_exempt` says that it has no fee and a
+    /// permitted sender.
     pub fn is_restricted(&self, is_exempt: bool, is_imposed: impl Fn(Restriction) -> bool) -> bool {
         let body = &self.0.body;
         // The issuer and the config of asset 0 are defaults for the authority and the other assets.
@@ -188,8 +192,15 @@ impl<'a> Envelope<'a> {
         };
         let permissions = assets.into_iter().filter(|_| self.may_be_exempt());
         let min_fees = assets.into_iter().chain(legs.iter().map(Leg::asset));
-        let mut waived = (min_fees.map(Restriction::MinFee))
-            .chain(self.iter_freezable().map(Restriction::Freeze));
+        let leg_payers = legs.iter().map(|leg| AccountId {
+            asset: leg.asset(),
+            address: leg.payer,
+        });
+        let mut waived = (min_fees.map(Restriction::MinFee)).chain(
+            self.iter_freezable()
+                .chain(leg_payers)
+                .map(Restriction::Freeze),
+        );
         permissions.map(Restriction::Permission).any(&is_imposed)
             || (!is_exempt && waived.any(&is_imposed))
     }

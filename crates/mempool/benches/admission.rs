@@ -19,6 +19,7 @@ const EVIDENCE: Evidence = Evidence {
     funds: Some(Funds {
         balance: BALANCE,
         debited_balances: [BALANCE; _],
+        is_debit_frozen: false,
         is_frozen: false,
         min_fee: 1,
         is_permitted: false,

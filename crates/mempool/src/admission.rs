@@ -52,6 +52,7 @@ impl Source {
 struct Terms {
     min_fee: u64,
     is_permitted: bool,
+    is_debit_frozen: bool,
 }
 
 /// Returns the fee that is as many times the minimum of a new transaction's asset as that of `stored`
@@ -141,6 +142,7 @@ impl Mempool {
             Some(funds) => Some(Terms {
                 min_fee: funds.min_fee,
                 is_permitted: funds.is_permitted,
+                is_debit_frozen: funds.is_debit_frozen,
             }),
             // What one check proves would let its queue advance by one transaction for each block.
             None if is_stored => None,
@@ -198,6 +200,7 @@ impl Mempool {
             reservations: list_reservations(&sources, charge.fee),
             min_fee: terms.min_fee,
             is_permitted: terms.is_permitted,
+            is_debit_frozen: terms.is_debit_frozen,
             stale_height: None,
             admitted_at,
         };
@@ -263,6 +266,7 @@ impl Mempool {
         Some(Terms {
             min_fee: *self.min_fees.get(&candidate.charge.payer.asset)?,
             is_permitted: false,
+            is_debit_frozen: status == Status::PayerFrozen as u8,
         })
     }
 

@@ -92,12 +92,7 @@ impl Mempool {
             let Some(remainder) = remainder.filter(|_| projection.is_payable(entry)) else {
                 continue;
             };
-            projection.apply_transaction(
-                candidate.get_envelope(),
-                true,
-                entry.is_permitted,
-                &context,
-            );
+            projection.apply_transaction(candidate.get_envelope(), Some(entry), true, &context);
             free_bytes = remainder;
             transactions.push(candidate.as_bytes());
             let queue = &self.queues[&candidate.validity.nonce_key];

@@ -54,11 +54,13 @@ impl Candidate {
         let mut read_record = |record: RecordId<'_>| read_value(record.derive_key());
         let balance = read_record(RecordId::Balance(payer.asset, &payer.address));
         let balance = balance.to_counter().unwrap_or(0);
-        let mut debited_balances = [balance; MAX_LEGS];
+        let (mut debited_balances, mut is_debit_frozen) = ([balance; MAX_LEGS], false);
         for (index, (id, _)) in envelope.list_debits().iter().enumerate() {
             if id != payer {
                 let value = read_record(RecordId::Balance(id.asset, &id.address));
                 debited_balances[index] = value.to_counter().unwrap_or(0);
+                is_debit_frozen |=
+                    !read_record(RecordId::Frozen(id.asset, &id.address)).is_absent();
             }
         }
         let [own_config, default_config] =
@@ -69,6 +71,7 @@ impl Candidate {
         Funds {
             balance,
             debited_balances,
+            is_debit_frozen,
             is_frozen: flags.filter(|flag| !flag.is_absent()).count() > 0,
             min_fee: config.map_or(0, |config| config.min_fee),
             is_permitted,
@@ -102,6 +105,8 @@ pub struct Funds {
     pub balance: u64,
     /// Starts with the balance of each account in [`Envelope::list_debits`].
     pub debited_balances: [u64; MAX_LEGS],
+    /// Whether one of those accounts, other than the payer's, is frozen.
+    pub is_debit_frozen: bool,
     /// Whether the sender or the payer is frozen.
     pub is_frozen: bool,
     /// The minimum fee of the transaction's asset.

@@ -59,6 +59,8 @@ pub(crate) struct Entry {
     pub(crate) min_fee: u64,
     /// See [`crate::Funds::is_permitted`].
     pub(crate) is_permitted: bool,
+    /// See [`crate::Funds::is_debit_frozen`].
+    pub(crate) is_debit_frozen: bool,
     /// The height from which its evidence no longer holds. It then reserves nothing, and enters no
     /// block.
     pub(crate) stale_height: Option<u64>,

@@ -57,13 +57,14 @@ impl<'a> Projection<'a> {
     }
 
     /// Applies a transaction in the block of `context`, with every status that it can get. Unless
-    /// `is_nonce_used`, that includes those without a fee. Its restriction counts only if
-    /// `is_permitted`, because anyone could otherwise keep an account out of the blocks.
+    /// `is_nonce_used`, that includes those without a fee. Its restriction counts only if the pool
+    /// has its `entry` and that is permitted, because anyone could otherwise keep an account out of the
+    /// blocks.
     pub(crate) fn apply_transaction(
         &mut self,
         envelope: Envelope<'_>,
+        entry: Option<&Entry>,
         is_nonce_used: bool,
-        is_permitted: bool,
         context: &BlockContext,
     ) {
         let charge = envelope.derive_charge();
@@ -74,8 +75,10 @@ impl<'a> Projection<'a> {
         self.project_debit(charge.payer, charge.fee, is_nonce_used);
         self.project_credit(fee_recipient, Some(charge.fee), is_nonce_used);
         let debits = envelope.list_debits();
-        let (mut may_succeed, mut is_certain) =
-            (true, is_nonce_used && envelope.needs_only_funds());
+        let mut may_succeed = true;
+        let mut is_certain = is_nonce_used
+            && envelope.needs_only_funds()
+            && entry.is_some_and(|it| !it.is_debit_frozen);
         for &(id, amount) in &debits {
             let bounds = self.get_bounds(&id).unwrap_or_default();
             may_succeed &= bounds.may_cover(amount);
@@ -87,6 +90,7 @@ impl<'a> Projection<'a> {
             }
             envelope.visit_credits(|id, amount| self.project_credit(id, amount, is_certain));
         }
+        let is_permitted = entry.is_some_and(|it| it.is_permitted);
         match envelope.derive_restriction().filter(|_| is_permitted) {
             // An issuer could otherwise delay its own replacement, by changing itself in every block.
             None | Some(Restriction::Permission(_)) => {}
@@ -120,8 +124,7 @@ impl<'a> Projection<'a> {
                         *nonce = is_used.then(|| validity.nonce + 1);
                     }
                 }
-                let is_permitted = entry.is_some_and(|it| it.is_permitted);
-                self.apply_transaction(envelope, is_used, is_permitted, context);
+                self.apply_transaction(envelope, entry, is_used, context);
             }
         }
         nonces

@@ -52,6 +52,7 @@ fn admit_payment(pool: &mut Mempool, nonce: u64, fee: u64) -> Result<Admission, 
         funds: Some(Funds {
             balance: BALANCE,
             debited_balances: [BALANCE; _],
+            is_debit_frozen: false,
             is_frozen: false,
             min_fee: 1,
             is_permitted: false,

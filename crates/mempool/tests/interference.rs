@@ -367,6 +367,58 @@ fn mutual_payments_share_a_block_with_evidence_from_before_a_commit() {
 }
 
 #[test]
+fn mutual_exchanges_above_half_a_balance_share_a_block() {
+    let mut chain = Chain::new();
+    for (nonce, sender) in (0..20).flat_map(|nonce| [(nonce, 0), (nonce, 1)]) {
+        let [own, other] = [sender, 1 - sender].map(|index| chain.addresses[index]);
+        let legs = [Leg::new(own, other, 0, 600), Leg::new(other, own, 1, 600)];
+        let fields = Fields {
+            sender,
+            nonce,
+            fee: 2,
+            ..FIRST
+        };
+        chain.admit_all(&[chain.sign_operation(fields, Operation::Exchange(&legs))]);
+    }
+    assert_eq!(chain.commit_next_block(), [0; 40]);
+}
+
+#[test]
+fn exchange_with_a_frozen_leg_funds_no_payment() {
+    for freeze_index in 0..4 {
+        let mut chain = Chain::new();
+        let [own, other, ..] = chain.addresses;
+        let by_issuer = Fields {
+            sender: ISSUER,
+            ..FIRST
+        };
+        let freeze = chain.sign_operation(by_issuer, Operation::SetFrozen(&other, true));
+        let deposit = Operation::Transfer(&[Output::new(other, 10)]);
+        let deposit = chain.sign_operation(
+            Fields {
+                nonce: 1,
+                ..by_issuer
+            },
+            deposit,
+        );
+        let legs = [Leg::new(other, own, 0, 2)];
+        let transactions = [
+            chain.sign_operation(FIRST, Operation::Exchange(&legs)),
+            chain.sign_payment(Fields { nonce: 1, ..FIRST }, BALANCE / 2),
+            chain.sign_payment(Fields { nonce: 2, ..FIRST }, 1),
+        ];
+        chain.admit_all(&transactions[..freeze_index]);
+        chain.commit_rival(freeze);
+        chain.commit_rival(deposit);
+        chain.admit_all(&transactions[freeze_index..]);
+        let debit = chain.sign_payment(Fields { lane: 1, ..FIRST }, BALANCE / 2 - 3);
+        chain.commit_rival(debit);
+        chain.recheck_stale();
+        assert_eq!(chain.commit_next_block(), [Status::PayerFrozen as u8, 0]);
+    }
+}
+
+#[test]
 fn admitted_payments_survive_a_low_balance_and_a_second_check() {
     let amounts = [&[600, 990][..], &[490; 30]].concat();
     for committed_count in 0..6 {
