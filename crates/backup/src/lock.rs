@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::{runtime::Handle, task::JoinHandle, time};
+use tokio::{runtime::Handle, sync::oneshot, task::JoinHandle, time};
 
 use crate::{BackupError, Location, catalog::Head, error::Result, store::wrap_cause};
 
@@ -142,14 +142,20 @@ impl LeaseObject {
         Ok(true)
     }
 
-    async fn renew_forever(self) {
+    /// Renews the lease until `stop` ends, and then releases it. It completes a renewal first, because
+    /// the server could apply an abandoned one after the next owner's write.
+    async fn renew_until_stop(self, mut stop: oneshot::Receiver<()>) {
         for counter in 1u64.. {
-            time::sleep(RENEWAL_INTERVAL).await;
+            if time::timeout(RENEWAL_INTERVAL, &mut stop).await.is_ok() {
+                break;
+            }
             let content = format!("{} {counter}", self.owner);
             if let Err(error) = self.replace_own_content(content).await {
                 tracing::warn!(%error, "cannot renew the lock");
             }
         }
+        // After a failure, the next writer waits for the lease to expire.
+        self.replace_own_content(String::new()).await.ok();
     }
 }
 
@@ -160,6 +166,7 @@ pub(crate) struct Lease {
     runtime: Handle,
     object: LeaseObject,
     renewal: JoinHandle<()>,
+    stop_sender: Option<oneshot::Sender<()>>,
 }
 
 impl Lease {
@@ -171,8 +178,10 @@ impl Lease {
         let owner = getrandom::u64().map_err(wrap_cause("lock", &location))?;
         let owner = format!("{owner:016x}");
         let object = LeaseObject { objects, owner };
+        let (stop_sender, stop) = oneshot::channel();
         let mut lease = Self {
-            renewal: runtime.spawn(object.clone().renew_forever()),
+            renewal: runtime.spawn(object.clone().renew_until_stop(stop)),
+            stop_sender: Some(stop_sender),
             location,
             runtime,
             object,
@@ -218,17 +227,19 @@ impl LocationLock for Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.renewal.abort();
-        let release = self.object.replace_own_content(String::new());
-        // After a failure, the next writer waits for the lease to expire.
-        let release = async { time::timeout(RENEWAL_INTERVAL, release).await.ok() };
+        self.stop_sender = None;
+        let release = async { time::timeout(LEASE_DURATION, &mut self.renewal).await.ok() };
         self.runtime.block_on(release);
+        self.renewal.abort();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use object_store::memory::InMemory;
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
 
     use super::*;
 
@@ -240,7 +251,8 @@ mod tests {
             owner: owner.to_owned(),
         });
         assert!(first.try_acquire().await.unwrap());
-        let renewal = tokio::spawn(first.clone().renew_forever());
+        let (_stop_sender, stop) = oneshot::channel();
+        let renewal = tokio::spawn(first.clone().renew_until_stop(stop));
         assert!(!second.try_acquire().await.unwrap());
 
         renewal.abort();
@@ -252,5 +264,27 @@ mod tests {
         let start = time::Instant::now();
         assert!(first.try_acquire().await.unwrap());
         assert_eq!(start.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn release_follows_the_renewal_in_progress() {
+        let write_duration = Duration::from_secs(2);
+        let config = ThrottleConfig {
+            wait_put_per_call: write_duration,
+            ..ThrottleConfig::default()
+        };
+        let object = LeaseObject {
+            objects: Arc::new(ThrottledStore::new(InMemory::new(), config)),
+            owner: "owner".to_owned(),
+        };
+        assert!(object.try_acquire().await.unwrap());
+        let (stop_sender, stop) = oneshot::channel();
+        let renewal = tokio::spawn(object.clone().renew_until_stop(stop));
+        time::sleep(RENEWAL_INTERVAL + write_duration / 2).await;
+        drop(stop_sender);
+        time::sleep(write_duration).await;
+        assert_eq!(object.read_content().await.unwrap(), "owner 1");
+        renewal.await.unwrap();
+        assert_eq!(object.read_content().await.unwrap(), "");
     }
 }
