@@ -8,7 +8,7 @@
 
 **Fix.** If their lag is over 1 s and does not shrink, the leader throttles: during each measurement, it commits at half the rate at which the children fetched blocks in the previous one.
 A lag from too little throughput then halves each time. One that does not shrink is that of the links, so the leader pauses for up to three times that lag. A measurement that
-takes three times the expected time ends the throttle, so a child that hangs does not keep it.
+takes three times the expected time ends the throttle, and [so does a stall](failing-child-throttles-the-parents.md).
 
 | rejected | why |
 |---|---|

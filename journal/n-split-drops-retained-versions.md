@@ -23,4 +23,4 @@ A lookup that a replay or a pruning job overtakes is now refused as retryable; i
 **Tests.** `versions_below_a_restart_a_replay_or_a_transfer_are_retained` and `retained_heights_have_proofs_and_roots_after_a_split_or_the_move_of_a_sole_replica`.
 The random histories of resident and of paged stores compare restored versions with the model.
 
-**Cost.** The first query for a restored version decodes and hashes the changes since then, on one query thread; a paged replica reads their buckets. The size limit can be exceeded by one block.
+**Cost.** The first query for a restored version decodes and hashes the changes since then, [in steps](restoration-blocks-other-queries.md); a paged replica reads their buckets. The size limit can be exceeded by one block.

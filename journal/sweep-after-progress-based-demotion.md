@@ -44,7 +44,10 @@ those lie within buckets, so each read its bucket even without a change. The sim
 
 **Fix.** A restored version has the top level of the oldest retained one, whose nodes have stored hashes. The seed then passes, as do 3564 and 3654.
 
-**Test.** `restored_version_of_a_small_store_reads_only_the_buckets_of_its_changes`.
+A second cause remained. A query took the limits on restored versions at its arrival, and waited for its turn at the disk. Meanwhile versions were pruned for their size, and
+it restored them with 55 to 77 reads, again after each pruning. A query now restores nothing if the oldest version has changed since its arrival, and is refused as retryable.
+
+**Tests.** `restored_version_of_a_small_store_reads_only_the_buckets_of_its_changes`, and `blocks_commit_while_queries_saturate_slow_disks` for the second cause.
 
 ## 57012217: the restarts for new rules fell into the next phase
 

@@ -137,7 +137,8 @@ impl Split {
             self.postpone_seal(now);
         }
         // With every voter, the children tolerate as many faults as their parents from the start.
-        if !context.can_seal || !self.holds_for_all(context, |_| true) {
+        // A stall is no rate, so it ends a measurement, a throttle or a pause.
+        if !context.can_seal || !self.holds_for_all(context, |status| !status.is_stalled) {
             self.postpone_seal(now + TIMING.heartbeat_interval);
         }
         match self.step {

@@ -1,6 +1,9 @@
 //! Questions about committed data, from coordinators and from clients.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    task::{Poll, ready},
+};
 
 use kiroa_protocol::{HeartbeatId, Query, QueryAnswer, ReadRefusal, RequestId};
 use kiroa_storage::{CommittedHeader, TransferPiece, TransferRequest};
@@ -65,7 +68,15 @@ pub enum ReplicaResponse {
     Done,
 }
 
-type Lookup<T> = Box<dyn FnOnce() -> Result<T, ReadRefusal> + Send>;
+/// Each call is one job. Other lookups get their turn after one that returns [`Poll::Pending`].
+type Lookup<T> = Box<dyn FnMut() -> Poll<Result<T, ReadRefusal>> + Send>;
+type QueryId = (NodeId, HeartbeatId);
+
+fn create_single_step<T>(
+    look_up: impl Fn() -> Result<T, ReadRefusal> + Send + 'static,
+) -> Lookup<T> {
+    Box::new(move || look_up().into())
+}
 
 /// An answer with its recipient.
 pub(crate) enum Answer {
@@ -73,8 +84,25 @@ pub(crate) enum Answer {
     Client(RequestId, Result<ReplicaResponse, ReadRefusal>),
 }
 
+/// The next step of a lookup.
+pub(crate) struct QueryJob {
+    /// `None` for a client's request.
+    id: Option<QueryId>,
+    poll_answer: Box<dyn FnMut() -> Poll<Answer> + Send>,
+}
+
+impl QueryJob {
+    /// Returns the answer, or the next step.
+    pub(crate) fn run_step(mut self) -> QueryAction {
+        match (self.poll_answer)() {
+            Poll::Ready(answer) => QueryAction::Send(answer),
+            Poll::Pending => QueryAction::Run(self),
+        }
+    }
+}
+
 pub(crate) enum QueryAction {
-    Run(Box<dyn FnOnce() -> Answer + Send>),
+    Run(QueryJob),
     Send(Answer),
 }
 
@@ -100,25 +128,25 @@ fn prepare_store_lookup(
     version: StateVersion,
     look_up: impl Fn(&Store) -> Result<QueryAnswer, StoreError> + Send + 'static,
 ) -> Lookup<QueryAnswer> {
-    let versions = RetainedVersions::new(state);
-    Box::new(move || versions.run_lookup(version, look_up))
+    let mut versions = RetainedVersions::new(state);
+    Box::new(move || versions.poll_lookup(version, &look_up))
 }
 
 /// Reads no receipts: their log record can be unreadable while the header is intact.
 fn prepare_header_lookup(
     state: &LoadedState,
     height: u64,
-) -> Result<Lookup<CommittedHeader>, ReadRefusal> {
+) -> Result<impl Fn() -> Result<CommittedHeader, ReadRefusal> + use<>, ReadRefusal> {
     if height > state.chain().get_watermark().height {
         return Err(ReadRefusal::NotCaughtUp);
     }
     let recent = (state.chain().headers().find_block(height)).map(|block| block.header);
     let storage = state.storage().clone();
-    Ok(Box::new(move || match recent {
+    Ok(move || match recent {
         Some(header) => Ok(header),
         None => (storage.read_header(height).map_err(convert_storage_error)?)
             .ok_or(ReadRefusal::VersionUnavailable),
-    }))
+    })
 }
 
 fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer>, ReadRefusal> {
@@ -153,9 +181,9 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
             let recent = state.chain().headers().find_block(height);
             let receipts = recent.and_then(|block| block.receipts.clone());
             let storage = state.storage().clone();
-            Ok(Box::new(move || {
+            Ok(create_single_step(move || {
                 let header = find_header()?.header;
-                let receipts = match receipts {
+                let receipts = match receipts.clone() {
                     None => storage
                         .read_receipts(height)
                         .map_err(convert_storage_error)?,
@@ -166,7 +194,7 @@ fn prepare_query(state: &LoadedState, query: Query) -> Result<Lookup<QueryAnswer
         }
         Query::Header { height } => {
             let find_header = prepare_header_lookup(state, height)?;
-            Ok(Box::new(move || {
+            Ok(create_single_step(move || {
                 let (header, receipts) = (find_header()?.header, None);
                 Ok(QueryAnswer::Result { header, receipts })
             }))
@@ -181,7 +209,7 @@ fn prepare_client_request(
     match request {
         ReplicaRequest::Transfer(request) | ReplicaRequest::Export(request) => {
             let (storage, store) = (state.storage().clone(), state.chain().store().clone());
-            Ok(Box::new(move || {
+            Ok(create_single_step(move || {
                 let piece = storage.serve(&store, &request);
                 (piece.map(ReplicaResponse::Piece)).map_err(convert_storage_error)
             }))
@@ -192,16 +220,16 @@ fn prepare_client_request(
         ReplicaRequest::GetRoot { height } => {
             let height = height.unwrap_or(state.chain().get_watermark().height);
             let find_header = prepare_header_lookup(state, height)?;
-            let versions = RetainedVersions::new(state);
+            let mut versions = RetainedVersions::new(state);
             Ok(Box::new(move || {
                 let mut committed = find_header()?;
                 // The child of a split has copied this header from its parent.
                 if committed.subtree_root == SubtreeRoot::UNKNOWN {
                     let version = committed.header.version;
                     committed.subtree_root =
-                        versions.run_lookup(version, |store| store.compute_root(version))?;
+                        ready!(versions.poll_lookup(version, |store| store.compute_root(version)))?;
                 }
-                Ok(ReplicaResponse::Root(committed.into()))
+                Ok(ReplicaResponse::Root(committed.into())).into()
             }))
         }
     }
@@ -236,9 +264,10 @@ impl Queries {
     /// Runs the lookup that `prepare` returns, or refuses at once. Returns whether it runs.
     fn start_lookup<T: 'static>(
         &mut self,
+        id: Option<QueryId>,
         state: Option<&LoadedState>,
         prepare: impl FnOnce(&LoadedState) -> Result<Lookup<T>, ReadRefusal>,
-        address_answer: impl FnOnce(Result<T, ReadRefusal>) -> Answer + Send + 'static,
+        address_answer: impl Fn(Result<T, ReadRefusal>) -> Answer + Send + 'static,
     ) -> bool {
         let lookup = match state {
             None => Err(ReadRefusal::NotCaughtUp),
@@ -248,7 +277,10 @@ impl Queries {
         let is_started = lookup.is_ok();
         self.running_count += usize::from(is_started);
         self.actions.push(match lookup {
-            Ok(lookup) => QueryAction::Run(Box::new(|| address_answer(lookup()))),
+            Ok(mut lookup) => QueryAction::Run(QueryJob {
+                id,
+                poll_answer: Box::new(move || lookup().map(&address_answer)),
+            }),
             Err(refusal) => QueryAction::Send(address_answer(Err(refusal))),
         });
         is_started
@@ -265,7 +297,12 @@ impl Queries {
         let is_paged = state.is_some_and(|state| !state.chain().store().is_resident());
         let address_answer = move |answer| Answer::Query(coordinator, id, answer);
         if !self.running_ids.contains(&(coordinator, id))
-            && self.start_lookup(state, |state| prepare_query(state, query), address_answer)
+            && self.start_lookup(
+                Some((coordinator, id)),
+                state,
+                |state| prepare_query(state, query),
+                address_answer,
+            )
         {
             self.running_ids.insert((coordinator, id));
             if let Some(action) = self.actions.pop_if(|_| is_paged) {
@@ -281,13 +318,25 @@ impl Queries {
         state: Option<&LoadedState>,
     ) {
         self.start_lookup(
+            None,
             state,
             |state| prepare_client_request(state, request),
             move |answer| Answer::Client(id, answer),
         );
     }
 
-    pub(crate) fn finish_lookup(&mut self, answer: Answer) {
+    /// Handles the result of [`QueryJob::run_step`].
+    pub(crate) fn finish_step(&mut self, action: QueryAction) {
+        match action {
+            QueryAction::Send(answer) => self.finish_lookup(answer),
+            QueryAction::Run(QueryJob { id: Some(id), .. }) if self.reading_ids.remove(&id) => {
+                self.waiting_lookups.push_back((id, action))
+            }
+            QueryAction::Run(_) => self.actions.push(action),
+        }
+    }
+
+    fn finish_lookup(&mut self, answer: Answer) {
         self.running_count -= 1;
         if let Answer::Query(coordinator, id, _) = answer {
             self.running_ids.remove(&(coordinator, id));

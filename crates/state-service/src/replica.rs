@@ -38,7 +38,7 @@ use crate::{
     options::ReplicaOptions,
     progress::Progress,
     promisees::Promisees,
-    queries::{Answer, Queries, ReplicaRequest, ReplicaResponse},
+    queries::{Answer, Queries, QueryAction, ReplicaRequest, ReplicaResponse},
     read_failure::ReadFailure,
     reads::ReadResult,
     report::StatusSources,
@@ -77,7 +77,7 @@ enum Event {
     DiskRead(DiskReadResult),
     EarlyRead(EarlyValues),
     StopRecorded(RequestId, Result<(), StorageError>),
-    Answered(Answer),
+    QueryStepFinished(QueryAction),
     Inspected(damage::Inspection),
 }
 
@@ -504,12 +504,15 @@ impl Replica {
             }
             Event::StopRecorded(id, result) => self.finish_stop(now, id, result, outbox)?,
             Event::Inspected(inspection) => self.finish_inspection(inspection),
-            Event::Answered(answer) => {
+            Event::QueryStepFinished(action) => {
                 // The lookup may have found a damaged segment.
-                if matches!(answer, Answer::Query(_, _, Err(ReadRefusal::NotCaughtUp))) {
+                if matches!(
+                    action,
+                    QueryAction::Send(Answer::Query(_, _, Err(ReadRefusal::NotCaughtUp)))
+                ) {
                     self.request_pass();
                 }
-                self.queries.finish_lookup(answer)
+                self.queries.finish_step(action)
             }
         }
         Ok(())

@@ -93,7 +93,7 @@ pub use proof::{
 };
 pub use range_root::hash_records;
 pub use record::decode_records;
-pub use restore::RestoreLimits;
+pub use restore::{Restoration, RestoreLimits};
 pub use segment::{
     EncodedSegment, SegmentFile, SegmentHeader, SegmentLimits, SegmentRead, SegmentReader,
     decode_segment, encode_segments, restrict_segment,

@@ -4,7 +4,13 @@
 //! inverse write sets. No cursor enters that branch, so a restoration does not delay the next block.
 //! See `journal/n-split-drops-retained-versions.md`.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::Poll,
+};
 
 use bytes::Bytes;
 use kiroa_types::{Hash, StateVersion, SubtreeRoot};
@@ -32,10 +38,24 @@ pub struct RestoreLimits {
 /// A restored version, and the size of the write sets that lead to it.
 type RestoredVersion = (Arc<Version>, u64);
 
+/// The right to restore a version. A store has at most one at a time.
+#[derive(Debug)]
+pub struct Restoration {
+    is_restoring: Arc<AtomicBool>,
+    /// The height that the previous step has reached.
+    lowest_height: u64,
+}
+
+impl Drop for Restoration {
+    fn drop(&mut self) {
+        self.is_restoring.store(false, SeqCst);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct RestoredVersions {
-    /// Held during a restoration, so that concurrent calls share its work.
-    restore_lock: Mutex<()>,
+    /// Whether a [`Restoration`] exists.
+    is_restoring: Arc<AtomicBool>,
     /// By descending height, from the parent of the oldest retained version on.
     versions: Mutex<Vec<RestoredVersion>>,
 }
@@ -66,32 +86,43 @@ fn create_child(parent: &Arc<Version>, id: StateVersion, write_set: WriteSet) ->
 }
 
 impl Store {
+    /// Returns `None` while another restoration exists.
+    pub fn begin_restoration(&self) -> Option<Restoration> {
+        let is_restoring = &self.restored.is_restoring;
+        (!is_restoring.swap(true, SeqCst)).then(|| Restoration {
+            is_restoring: is_restoring.clone(),
+            lowest_height: u64::MAX,
+        })
+    }
+
     /// Makes `version`, an ancestor of the oldest retained one, available for reads and proofs until
-    /// that one is pruned. Returns its root, or `None` if it is beyond `limits` or a block is missing.
+    /// that one is pruned. Each call undoes one block or hashes one stripe. The last returns the root,
+    /// or `None` if the version is beyond `limits` or a block is missing.
     ///
     /// `read_block` returns the parent of a version and the encoded write set between them. The root
     /// must be compatible with `expected_root`.
-    pub fn restore_version<E: From<StoreError>>(
+    pub fn step_restoration<E: From<StoreError>>(
         &self,
+        restoration: &mut Restoration,
         version: StateVersion,
         expected_root: SubtreeRoot,
         limits: RestoreLimits,
-        mut read_block: impl FnMut(StateVersion) -> Result<Option<(StateVersion, Bytes)>, E>,
-    ) -> Result<Option<SubtreeRoot>, E> {
+        read_block: impl FnOnce(StateVersion) -> Result<Option<(StateVersion, Bytes)>, E>,
+    ) -> Result<Poll<Option<SubtreeRoot>>, E> {
         if version.height < limits.min_height {
-            return Ok(None);
+            return Ok(Poll::Ready(None));
         }
-        let _guard = self.restored.restore_lock.lock();
-        let restored = loop {
-            if let Some(restored) = self.restored.find_version(version) {
-                break restored;
-            }
+        let Some(restored) = self.restored.find_version(version) else {
             let (lowest, byte_count) = self.find_lowest_version(&self.restored.versions.lock());
+            // Pruning has removed the result of an earlier step, so `limits` are outdated.
+            if lowest.id.height > restoration.lowest_height {
+                return Err(StoreError::UnknownVersion(version).into());
+            }
             if lowest.id.height <= version.height || byte_count >= limits.max_bytes {
-                return Ok(None);
+                return Ok(Poll::Ready(None));
             }
             let Some((parent_id, encoded)) = read_block(lowest.id)? else {
-                return Ok(None);
+                return Ok(Poll::Ready(None));
             };
             let write_set = self.decode_inverse(&lowest, &encoded)?;
             let byte_count = byte_count + write_set.count_retained_bytes() as u64;
@@ -100,17 +131,20 @@ impl Store {
                 return Err(StoreError::UnknownVersion(version).into());
             }
             versions.push((create_child(&lowest, parent_id, write_set), byte_count));
+            restoration.lowest_height = parent_id.height;
+            return Ok(Poll::Pending);
         };
-        for index in 0..self.stripes.len() {
-            if restored.get_summary(index).is_none() {
-                restored.set_summary(index, self.summarize_restored(&restored, index)?);
-            }
+        restoration.lowest_height = version.height;
+        if let Some(index) = (0..self.stripes.len()).find(|&it| restored.get_summary(it).is_none())
+        {
+            restored.set_summary(index, self.summarize_restored(&restored, index)?);
+            return Ok(Poll::Pending);
         }
         if !fold_subtrees(&restored.list_stripe_roots()).is_compatible(expected_root) {
             let reason = "undoing the write sets does not give the version's root";
             return Err(StoreError::Malformed { offset: 0, reason }.into());
         }
-        Ok(Some(restored.fold_root()))
+        Ok(Poll::Ready(Some(restored.fold_root())))
     }
 
     /// Removes the restored versions beyond `limits`.

@@ -151,6 +151,25 @@ fn split_finishes_under_load_although_the_children_do_not_keep_up() {
     }
 }
 
+/// The shards learn of the children once the syncs of one are slow. Those then take 8 s.
+#[test]
+fn failing_disk_of_a_child_throttles_no_commit() {
+    let child = name_replica(1, 1002);
+    let delay_syncs = |delay_ms| FaultKind::DelayJobs(JobClass::Log, millis(delay_ms));
+    let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
+    let faults = vec![
+        create_fault(0..2500, current_nodes, FaultKind::Split),
+        create_fault(1500..3000, child, delay_syncs(300)),
+        create_fault(3000..25_000, child, delay_syncs(8000)),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 1, 3), millis(25_000), faults);
+    scenario.phases[1].client_interval = Some(millis(200));
+    limit_latency(&mut scenario);
+    let storage = &mut scenario.options.replica.storage;
+    (storage.retained_block_count, storage.max_retained_bytes) = (1024, 1 << 30);
+    assert_scenario_passes(scenario, &["split.completed"]);
+}
+
 #[test]
 fn recovery_at_each_step_keeps_every_commit_and_the_split() {
     for step in STEPS {

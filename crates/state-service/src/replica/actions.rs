@@ -151,9 +151,9 @@ impl Replica {
             self.disk_meter.has_job() || self.intake.attempts().count_final_attempts() > 0;
         for action in self.queries.drain_actions(has_block) {
             match action {
-                QueryAction::Run(job) => {
-                    run_job(outbox, JobClass::Query, || Event::Answered(job()))
-                }
+                QueryAction::Run(job) => run_job(outbox, JobClass::Query, || {
+                    Event::QueryStepFinished(job.run_step())
+                }),
                 QueryAction::Send(Answer::Query(coordinator, id, answer)) => {
                     outbox.send_message(coordinator, Message::QueryReply { id, answer })
                 }

@@ -75,6 +75,38 @@ fn versions_below_a_restart_a_replay_or_a_transfer_are_retained() {
     }
 }
 
+#[test]
+fn restoration_runs_in_steps_and_no_other_query_waits_for_it() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.storage.retained_block_count = 1000;
+    cluster.options.storage.max_retained_bytes = 1 << 30;
+    cluster.start_nodes();
+    cluster.commit_blocks(10);
+    cluster.run_heartbeats(100);
+    cluster.restart_node(0);
+    cluster.run_heartbeats(1000);
+    let [old_version, latest_version] = [6, 10].map(|it| cluster.leader.headers[it].version);
+    let (version, keys) = (old_version, KeyList::from_keys(&list_keys()));
+    cluster.nodes[0].deferred_classes = vec![JobClass::Query];
+    assert_eq!(
+        send_query(&mut cluster, Query::Records { version, keys }),
+        None
+    );
+    let (now, first_step) = (cluster.now, cluster.nodes[0].deferred_jobs.remove(0));
+    cluster.get_endpoint(0).handle_completion(now, first_step());
+    cluster.run_heartbeats(100);
+    assert_eq!(cluster.nodes[0].deferred_jobs.len(), 1);
+
+    cluster.nodes[0].deferred_classes.clear();
+    let answer = query_records(&mut cluster, old_version);
+    assert_eq!(answer, Err(ReadRefusal::Overloaded));
+    assert!(query_records(&mut cluster, latest_version).is_ok());
+    cluster.release_jobs(0);
+    let (_, reply) = cluster.nodes[0].sent_messages.pop().unwrap();
+    assert!(matches!(reply, Message::QueryReply { answer: Ok(_), .. }));
+    assert_retained_versions(&mut cluster);
+}
+
 /// Asserts that replica 0 proves the records at its last five versions, and at no earlier one.
 fn assert_retained_versions(cluster: &mut Cluster) {
     let last_height = cluster.leader.get_committed().height as usize;

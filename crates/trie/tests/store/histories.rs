@@ -15,6 +15,23 @@ use rand::{
 
 use crate::model::*;
 
+/// Runs all steps of the restoration of `version`.
+pub(crate) fn run_restoration(
+    store: &Store,
+    version: StateVersion,
+    expected_root: SubtreeRoot,
+    limits: RestoreLimits,
+    read_block: impl Fn(StateVersion) -> Result<Option<(StateVersion, Bytes)>, StoreError>,
+) -> Result<Option<SubtreeRoot>, StoreError> {
+    let restoration = &mut store.begin_restoration().unwrap();
+    loop {
+        let step = store.step_restoration(restoration, version, expected_root, limits, &read_block);
+        if let std::task::Poll::Ready(root) = step? {
+            return Ok(root);
+        }
+    }
+}
+
 pub(crate) struct History {
     pub(crate) rng: StdRng,
     pub(crate) keys: Vec<Key>,
@@ -150,7 +167,7 @@ impl History {
                     min_height,
                     max_bytes,
                 };
-                store.restore_version(version, expected_root, limits, read_block)
+                run_restoration(store, version, expected_root, limits, read_block)
             };
             let (unknown, height) = (SubtreeRoot::UNKNOWN, version.height);
             assert_eq!(restore_version(unknown, height + 1, u64::MAX), Ok(None));

@@ -115,7 +115,13 @@ fn restored_version_of_a_small_store_reads_only_the_buckets_of_its_changes() {
         max_bytes: u64::MAX,
     };
     let read_block = |_| Ok::<_, StoreError>(Some((GENESIS, encoded.clone())));
-    let root = (chain.store).restore_version(GENESIS, SubtreeRoot::UNKNOWN, limits, read_block);
+    let root = crate::histories::run_restoration(
+        &chain.store,
+        GENESIS,
+        SubtreeRoot::UNKNOWN,
+        limits,
+        read_block,
+    );
     assert!(root.unwrap().is_some());
     let read_count = chain.count_reads() - read_count;
     assert!(read_count <= 3, "{read_count} reads");
