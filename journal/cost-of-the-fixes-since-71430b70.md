@@ -27,6 +27,8 @@ Blocks had 20,000 payments in two assets, and 1% of the messages were 2 s late. 
 | look-ups meanwhile, p99 ms | 5.7, 5.0, 5.3 | 5.3, 5.6, 4.8 |
 | the fill, thousand payments a second | 60, 68, 84 | 107, 114, 116 |
 
+With the mempool's credits (`9819c46d`), and a smaller index and run (4 million accounts, a fill of 600,000, 15 s), the p99 was 245, 240 and 298 ms, against 245, 239 and 253. The fill then had 94 to 111 thousand a second, against 77 to 104.
+
 ## Demotion by progress, and the changes to links and requests
 
 `benchmarks/one_machine.py PROGRAM --cache CACHE preloaded` on a 32-core EPYC, three alternating runs, every root verified. In the runs with a star, the host withheld over 40 s of processor time.
@@ -34,3 +36,5 @@ Blocks had 20,000 payments in two assets, and 1% of the messages were 2 s late. 
 | | `a7aaac6a` | `bfc8cd1e` |
 |---|---|---|
 | p50 / p99 ms | 83 / 98, 90 / 168\*, 83 / 163\* | 75 / 86, 105 / 131\*, 75 / 79 |
+
+`base-late` with 50 blocks had 50 / 62, 48 / 56 and 55 / 60 ms at `9819c46d`, against 51 / 64, 48 / 56 and 53 / 62. Paged replicas were not measured.
