@@ -14,6 +14,9 @@ K46, a spare that is selected whatever its zone, was already fixed by `894c6986`
 **Rejected.** Keeping the record at the old revision until the shards have the new one: the first election after a recovery must raise it at once, and the copy could not begin. Following `moves`: a successor may be in another zone.
 
 **A regression.** A coordinator knows no revision from before its start. After its restart, one shard that had missed any revision thus prevented every promotion, and a model-run test of the fix stopped commits with two healthy replicas.
-The wait now applies only while a replica leaves, or while the present voters are no majority of the target; otherwise a further voter cannot stop commits. `demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision` shows it.
+A replica now skips the wait if none leaves and it is the target's third or fifth voter, which does not raise the majority. `demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision` shows it.
+
+**Wrong guess.** At first it sufficed that the present voters were a majority of the target. An increase from three to five then left a stale shard exactly a majority, and one loss stopped commits.
+`replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses` shows that.
 
 **Cost.** Such a promotion waits up to 100 ms for the shards' statuses, and for a shard that lacks the change until it has it.

@@ -34,7 +34,7 @@ FIXED_SLOW_SCRIPTS = [
 ]
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
-OTHER_SCRIPTS = []
+OTHER_SCRIPTS = ["membership/older_leader_stops_commits_without_one_replica"]
 
 
 def list_cases() -> list:

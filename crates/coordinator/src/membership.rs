@@ -337,12 +337,15 @@ impl Reconciler {
             return rate_absence(false);
         };
         // A shard without its address could neither read from it nor send it outputs. That cannot stop
-        // commits if it replaces no voter, and the present ones are a majority of the target.
+        // commits if it replaces no voter, and completes the target without raising the size of a majority.
         let (record, target) = (partition.record(), partition.target());
         let voter_count = (target.set.voters.iter())
             .filter(|&&it| record.is_voter(it))
             .count();
-        let is_redundant = target.leaving.is_empty() && 2 * voter_count > target.set.voters.len();
+        let is_redundant = target.leaving.is_empty()
+            && voter_count + 1 == target.set.voters.len()
+            && voter_count > 0
+            && voter_count.is_multiple_of(2);
         if !record.is_voter(index)
             && !is_redundant
             && !replica.is_in_revision(context.shard_revision)

@@ -561,6 +561,19 @@ fn new_replica_votes_only_once_the_shards_have_its_address() {
 }
 
 #[test]
+fn replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses() {
+    let mut fixture = start_leader("vvv");
+    fixture.start_replicas("...ee");
+    fixture.set_target(&[0, 1, 2, 3, 4]);
+    fixture.shard_revision = Some(0);
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+    fixture.shard_revision = Some(1);
+    fixture.run_milliseconds(500);
+    assert_eq!(fixture.list_voters(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision() {
     let mut fixture = start_leader("vvv");
     fixture.set_target(&[0, 1, 2]);
