@@ -177,3 +177,10 @@ fn voter_that_is_wiped_with_an_outdated_configuration_stops_and_rejoins() {
         assert_run_passes(scenario).get_count("stop.foreign_disk") > 1
     });
 }
+
+/// A known issue; see docs/known-issues.md. Other random draws need another seed.
+#[test]
+#[should_panic(expected = "although its replicas had committed")]
+fn p3_recovery_keeps_the_commits_of_children_that_it_does_not_reach() {
+    assert_run_passes(&Scenario::from_seed(58_007_796));
+}
