@@ -56,6 +56,8 @@ def test_power_loss_after_a_publication_leaves_whole_files(dense, tmp_path, reso
     run_command("credentials", "--dir", directory, "rotate", "--all")
     subprocess.run(["rsync", *read_rsync_arguments(), host_directory], cwd=bundle, check=True)
     cut_power(host_directory)
-    subprocess.run(f"umount {host_directory} && {mount_command}", shell=True, check=True)
+    # Another mount namespace may keep the shut-down file system of the first image alive.
+    script = f"umount {host_directory} && cp {image} {image}.2 && mv {image}.2 {image}"
+    subprocess.run(f"{script} && {mount_command}", shell=True, check=True)
     for path in [bundle / "cluster.toml", *bundle.glob("credentials/*")]:
         assert (host_directory / path.relative_to(bundle)).read_bytes() == path.read_bytes()
