@@ -91,11 +91,6 @@ The ranges 58008000..58010000 and 58024000..58026000 did not end within 480 s, t
 
 | seed | symptom | state |
 |---|---|---|
-| 58007796 | P3: a recovery starts at height 43, although 45 has committed | open |
+| 58007796 | P3: a recovery starts at height 43, although 45 has committed | the checker was [corrected](recovery-beside-absent-children.md) |
 | 58005346, 58037231 | no block for 30 s with bulk links of 24 kbit/s | open; the fault is that of 57008595, and the traces were not read |
 | 58049940 | a block misses 300 ms while a coordinator has 2 Mbit/s | open; the trace was not read |
-
-In 58007796 the parents are sealed during the recovery, which reaches one voter of each child. The other voters elect a leader and commit two blocks after the recovery has selected its height.
-By reading, `kiroa recover` objects to silent children of a sealed parent, so this needs `--accept-data-loss`, and the simulated operator accepts every objection. The checker decides whether the
-recovery covers all commits when it installs the history, at which time no child has one. So the checker is probably wrong, but neither that nor the objection was confirmed.
-`p3_recovery_keeps_the_commits_of_children_that_it_does_not_reach` is expected to fail.

@@ -38,6 +38,12 @@ pub enum Objection {
     /// The replicas of this partition that answer may all lack committed blocks, even verified ones.
     #[error("the height of partition {0} is unknown: of its replicas, too few answer for a quorum")]
     NoQuorum(u16),
+    /// The parents of a split are sealed, their children have no quorum, and this one has not answered.
+    #[error(
+        "{0} does not answer, and may have or still commit later blocks, because the split has sealed \
+         its parent"
+    )]
+    AbsentChild(NodeId),
     /// A split is in progress, these children have not answered, and the first parent has no quorum.
     #[error(
         "the split may have taken effect: too few replicas of the first parent answer to rule that \

@@ -312,7 +312,8 @@ impl Survey {
             .iter()
             .copied()
             .filter(|_| self.lacks_successor_quorum());
-        let objections = nodes.chain(children).map(Objection::SilentNode);
+        let objections =
+            (nodes.map(Objection::SilentNode)).chain(children.map(Objection::AbsentChild));
         objections.chain(self.find_layout_objection()).collect()
     }
 

@@ -1,5 +1,7 @@
 use kiroa_state_service::DurableBlock;
-use kiroa_types::{BuildId, ClusterMembers, Hash, PartitionTarget, SubtreeRoot, VoterAnswer};
+use kiroa_types::{
+    BuildId, ClusterMembers, Hash, LayoutPhase, PartitionTarget, SubtreeRoot, VoterAnswer,
+};
 
 use super::*;
 use crate::{CopyProgress, KnownVersion, plan_export};
@@ -394,6 +396,34 @@ fn absent_children_are_an_objection_unless_a_quorum_of_the_first_parent_has_no_s
         let objections = plan_export(&survey, u64::MAX).unwrap().objections;
         assert_eq!(objections.first(), expected.as_ref());
     }
+}
+
+#[test]
+fn absent_children_of_a_sealed_parent_are_an_objection_that_needs_new_consent_p3() {
+    let members = ClusterMembers {
+        revision: 1,
+        coordinators: vec![0],
+        shards: vec![0],
+        targets: vec![PartitionTarget::new([1000]); 2],
+        parents: vec![PartitionTarget::new(0..3)],
+        min_tolerance: 0,
+    };
+    let create_plan = |log: &ReplicaEvidence| {
+        let answers = (0..3).map(|it| (name_replica(0, it), log.clone()));
+        plan_recovery(&Survey::from_answers(HISTORY_ID, &members, answers), 1).unwrap()
+    };
+    let mut log = create_verified_log("a", 1);
+    let confirmed = create_plan(&log);
+    assert_eq!(confirmed.objections, []);
+    // The seal is logged between the first survey and the detachment.
+    let record = log.record.as_mut().unwrap();
+    let successor = record.get_position();
+    (record.phase, log.is_detached) = (LayoutPhase::Sealed { successor }, true);
+    let plan = create_plan(&log);
+    let expected = [0, 1].map(|it| Objection::AbsentChild(name_replica(it, 1000)));
+    assert_eq!(plan.objections, expected);
+    let change = plan.find_unconfirmed_change(&confirmed, Consent::ShownObjections);
+    assert_eq!(change, Some(expected[0].to_string()));
 }
 
 #[test]

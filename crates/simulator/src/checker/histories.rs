@@ -31,9 +31,24 @@ impl Checker {
             })
     }
 
-    /// P3: a recovery that reaches such voters keeps every commit.
-    pub(crate) fn check_recovered_header(&mut self, header: &Header) -> CheckResult {
-        let committed = self.get_committed_version();
+    /// P3: a recovery that reaches such voters keeps every commit. Children that it does not reach can
+    /// commit after its selection, and it may give those blocks up only if `has_objected_to_children`.
+    pub(crate) fn check_recovered_header(
+        &mut self,
+        plan: &Plan,
+        has_objected_to_children: bool,
+    ) -> CheckResult {
+        let (header, layout) = (plan.header, get_partition(plan.list_voters()[0].0).layout);
+        let mut commits = self.commits.iter();
+        let committed = commits
+            .rfind(|it| it.layout <= layout || !has_objected_to_children)
+            .expect("the base precedes every split")
+            .header
+            .version;
+        if committed != self.get_committed_version() {
+            self.coverage
+                .count_event("recovery.accepted_loss_of_children");
+        }
         require!(
             self.is_beyond_tolerance || self.oracle.is_ancestor(committed, header.version)?,
             "P3",

@@ -7,7 +7,7 @@ use std::{
 };
 
 use kiroa_protocol::{RequestId, Timestamp, VotingStatus};
-use kiroa_recovery::{Plan, Survey, find_blocked_copy, plan_recovery};
+use kiroa_recovery::{Objection, Plan, Survey, find_blocked_copy, plan_recovery};
 use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
@@ -25,6 +25,8 @@ pub(super) struct Recovery {
     pub(super) is_unfinished: bool,
     /// Whether an attempt has begun to install without a correct voter of every majority.
     may_lose_commits: bool,
+    /// Whether an attempt has begun to install a plan with [`Objection::AbsentChild`].
+    has_objected_to_children: bool,
     /// Why the last survey gave no plan.
     pub(super) plan_error: Option<String>,
     /// Whether the last round of installations showed damage that `kiroa recover` reports.
@@ -225,6 +227,8 @@ impl World<'_> {
                 .collect();
         }
         self.recovery.may_lose_commits |= !self.checker.does_cover_commits(&nodes);
+        self.recovery.has_objected_to_children |=
+            (plan.objections.iter()).any(|it| matches!(it, Objection::AbsentChild(_)));
         let random_bytes = u128::from(self.random.draw_u64()).to_le_bytes();
         let history_id = self
             .get_latest_revision()
@@ -259,8 +263,9 @@ impl World<'_> {
             ..
         } = installations;
         self.trace_line(format_args!("the recovery publishes {history_id}"));
+        let has_objected = std::mem::take(&mut self.recovery.has_objected_to_children);
         if !std::mem::take(&mut self.recovery.may_lose_commits) {
-            self.checker.check_recovered_header(&plan.header)?;
+            self.checker.check_recovered_header(plan, has_objected)?;
         }
         self.recovery.is_unfinished = false;
         self.checker.coverage.count_event("recovery.published");

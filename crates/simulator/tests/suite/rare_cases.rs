@@ -178,9 +178,21 @@ fn voter_that_is_wiped_with_an_outdated_configuration_stops_and_rejoins() {
     });
 }
 
-/// A known issue; see docs/known-issues.md. Other random draws need another seed.
+/// The recovery reaches one voter of each child. The others cannot elect until it installs its history,
+/// and then commit while that installation is stalled.
 #[test]
-#[should_panic(expected = "although its replicas had committed")]
-fn p3_recovery_keeps_the_commits_of_children_that_it_does_not_reach() {
-    assert_run_passes(&Scenario::from_seed(58_007_796));
+fn p3_recovery_objects_to_the_children_that_commit_after_its_selection() {
+    let children = [(0, 1000), (0, 1001), (1, 1000), (1, 1001)].map(|(p, r)| name_replica(p, r));
+    let reached_nodes = NodeSet::Complement(NodeSet::from(children).into());
+    let stall = FaultKind::StallJobs(Some(JobClass::Background));
+    let faults = vec![
+        create_fault(0..0, NodeSet::All, FaultKind::Split),
+        create_fault(0..3000, reached_nodes, FaultKind::Recover).with_trigger(Trigger::Seal),
+        create_fault(0..200, children, FaultKind::Pause).with_trigger(Trigger::Seal),
+        create_fault(0..2000, name_replica(0, 0), stall).with_trigger(Trigger::Seal),
+    ];
+    let scenario = build_scenario(build_topology(2, 2, 1, 3), millis(4000), faults);
+    assert_case_is_reached(scenario, 3, |scenario| {
+        assert_run_passes(scenario).get_count("recovery.accepted_loss_of_children") > 0
+    });
 }
