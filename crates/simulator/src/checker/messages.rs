@@ -477,4 +477,4 @@ impl Checker {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

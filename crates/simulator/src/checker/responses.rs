@@ -30,6 +30,8 @@ pub(super) struct ReceivedStream {
     last_height: Option<u64>,
     /// Whether a block has named its parent only by following one that was lost.
     has_gap: bool,
+    /// The height and the rules version of a true `RulesUnavailable`, which its later blocks repeat.
+    unavailable_rules: Option<(u64, u32)>,
 }
 
 /// Which replicas have told a coordinator that they lack a height.
@@ -259,8 +261,17 @@ impl Checker {
                 height,
                 rules_version,
             } => {
-                let is_true = self.oracle.has_rules_2(height)
+                let mut is_true = self.oracle.has_rules_2(height)
                     && self.has_outdated_shard(received.coordinator, height, rules_version);
+                if let &Request::Submit {
+                    stream: Some(id), ..
+                } = request
+                {
+                    let stream = self.streams[received.coordinator].entry(id).or_default();
+                    let refusal = Some((height, rules_version));
+                    is_true |= stream.unavailable_rules == refusal;
+                    stream.unavailable_rules = refusal.filter(|_| is_true);
+                }
                 ("error.rules_unavailable", is_true)
             }
             ApiError::Timeout => match request {

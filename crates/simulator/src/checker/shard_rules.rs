@@ -42,3 +42,45 @@ impl Checker {
             .any(|it| it.0.get_version(height) != rules_version)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kiroa_protocol::api::{ApiError, Request, SubmittedBlock};
+    use kiroa_types::BlockContext;
+
+    use super::*;
+    use crate::checker::messages::tests::create_checker;
+
+    /// Returns whether `checker` accepts `RulesUnavailable` at `height` for a block on `stream`.
+    fn is_refusal_accepted(checker: &mut Checker, stream: Option<u64>, height: u64) -> bool {
+        let context = BlockContext {
+            height,
+            fee_recipient: [0; 32],
+        };
+        let request = Request::Submit {
+            block: SubmittedBlock::from_runs(context, vec![Default::default()]).unwrap(),
+            acknowledged_height: height - 1,
+            stream,
+        };
+        let received = checker.record_request(0, request);
+        let error = ApiError::RulesUnavailable {
+            height,
+            rules_version: 2,
+        };
+        checker.check_response(&received, &Err(error)).is_ok()
+    }
+
+    #[test]
+    fn only_its_own_stream_repeats_a_refusal_after_the_shards_have_the_rules() {
+        let mut checker = create_checker(None);
+        let height = checker.oracle.schedule_rules(0).unwrap();
+        let reports = vec![(Rules::default(), (0, 0))];
+        checker.reported_rules = [((0, NodeId::Shard(0)), reports)].into();
+        assert!(is_refusal_accepted(&mut checker, Some(1), height));
+        checker.reported_rules.clear();
+        assert!(is_refusal_accepted(&mut checker, Some(1), height));
+        for (stream, height) in [(Some(2), height), (None, height), (Some(1), height + 1)] {
+            assert!(!is_refusal_accepted(&mut checker, stream, height));
+        }
+    }
+}

@@ -10,7 +10,7 @@ use crate::{Scenario, oracle::Oracle, report::violation, runtime::ObservedLedger
 const EPOCH: u64 = 3 << 16;
 
 /// Returns a checker with layouts 0 and 1. `origin_epoch` is that of the split, if its seal is durable.
-fn create_checker(origin_epoch: Option<u64>) -> Checker {
+pub(crate) fn create_checker(origin_epoch: Option<u64>) -> Checker {
     let layouts = [1, 2].map(|count| Partitioning::new(count).unwrap());
     let topology = Topology {
         coordinator_count: 1,
