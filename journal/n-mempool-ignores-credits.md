@@ -12,8 +12,7 @@
 - **Result.** The 2,000 payments commit in one block, in 0.2 to 0.3 s. Beside the 448,000, other payments take up to 0.2 s.
 - **Rejected.** Reading the balances for every sponsored transaction: it would arrive after the later transactions of its request that need no read.
 - **Limits.**
-  - Only transfers and exchanges are certain in the builder. The successors of a payment that needs the credit of a mint, a sweep, a capture or a void can wait for the next block.
-  - The next transaction of a lane is dropped if the committed balance is below its fee, even if a pending transaction would pay in.
-  - An unpayable transaction stays until it is the next of its lane, is evicted or expires.
+  - Only transfers and exchanges are certain in the builder. The successors of a payment that needs the credit of a mint, a sweep, a capture or a void can wait for the next block (`payments_that_a_mint_funds_share_its_block`, an expected failure).
+  - An unpayable transaction stays until it is the next of its lane and [no credit is pending](n-mempool-drops-before-a-credit.md), is evicted or expires.
 - **Cost.** A commit records the credited accounts too, for 16 blocks: by calculation about 100 MB more with blocks of 50,000 distinct payments. [The latency is unchanged](cost-of-the-fixes-since-71430b70.md#the-bounds-of-the-gateway-and-the-mempool) in two of three runs.
 - **More seeds.** In 5,000 seeds of the random test no balance left a fee unpaid. Seeds 512 and 817 reach a limit of F147: an ancestor's freeze or minimum fee had been replaced in the pool.

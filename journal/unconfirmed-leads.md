@@ -36,7 +36,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 - An election does not wait again for a witness that returns within 2 s of the last wait for it.
 - One hung query blocks the other queries of a paged replica's coordinators while blocks run.
 - With a stripe's journal deleted, the gateway served correctly but refused its next start (seen once). The check of an old index skips the records of the genesis.
-- The mempool's bounds omit the debit of `burn_frozen`. An exchange's counterparty may reserve another signer's balance.
 - Profile 15 of the recorder, seed 7214, went 10.9 s without a commit (seen once).
 - A recovery's rollback may be refused if its blocks are only in `salvage`, and may report a wrong root below a split's origin.
 - A child whose link has a round trip above 1 s may count as stalled. The backup's read-ahead exceeded `--max-base-rate` by a third (seen once).

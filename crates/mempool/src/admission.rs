@@ -82,7 +82,8 @@ fn list_reservations(sources: &[Source], fee: u64) -> Vec<(AccountId, u128)> {
 impl Mempool {
     /// Stores `candidate` if it can use its nonce and pay its fee, after the stored transactions.
     /// One whose operation will fail is stored too, because it pays. The refusal of one of
-    /// [`Self::iter_stale`] removes it; a balance causes that only if its nonce is the next one.
+    /// [`Self::iter_stale`] removes it; a balance causes that only if its nonce is the next one and
+    /// no stored transaction may pay into that balance.
     pub fn admit_transaction(
         &mut self,
         candidate: &Candidate,
@@ -171,8 +172,11 @@ impl Mempool {
         if is_stored {
             // It has been admitted, and the reservations ignore the credits that can precede it.
             if validity.nonce == committed_nonce && payer.bounds.max < charge.fee {
-                self.remove_unpayable(&validity, payer.id, payer.bounds.max);
-                return Err(Refusal::FeeUnpaid { available_amount });
+                if !self.is_credit_pending(&payer.id) {
+                    self.remove_unpayable(&validity, payer.id, payer.bounds.max);
+                    return Err(Refusal::FeeUnpaid { available_amount });
+                }
+                self.set_unfunded(&validity.nonce_key, true);
             }
         } else if available_amount < charge.fee {
             // The later blocks have changed the reservations, and a sweep's debit is unknown.

@@ -1,8 +1,8 @@
 //! Applying a committed block.
 
 use foldhash::HashSet;
-use kiroa_ledger::{AccountId, Envelope, Restriction, Status, Validity};
-use kiroa_types::{Block, BlockContext, Key, StateVersion};
+use kiroa_ledger::{AccountId, Charge, Envelope, Restriction, Status, Validity};
+use kiroa_types::{Block, BlockContext, Hash, Key, StateVersion};
 
 use crate::{HashMap, Mempool, accounts::BalanceChange, pool::Entry};
 
@@ -124,28 +124,55 @@ impl Mempool {
         }
     }
 
-    /// Marks the entries that `restrictions` concern as stale, and the next one of each queue if its
-    /// payer is not known to cover its fee. Credits can still fund the later ones.
+    /// Marks the entries that `restrictions` concern as stale, and those of [`Self::review_queues`].
     fn invalidate_evidence(&mut self, restrictions: &HashSet<Restriction>) {
-        let mut ids = Vec::new();
+        let mut ids = self.review_queues();
         if !restrictions.is_empty() {
             let entries = self.entries.values();
             let restricted =
                 entries.filter(|it| it.candidate.is_restricted(it.is_permitted, restrictions));
             ids.extend(restricted.map(|it| it.candidate.id));
         }
-        if !self.accounts.are_fees_covered() {
-            let next_ids = (self.queues.values()).filter_map(|it| it.ids.get(&it.committed_nonce));
-            ids.extend(next_ids.filter(|id| {
-                let charge = &self.entries[*id].candidate.charge;
-                let bounds = self.accounts.get_bounds(&charge.payer);
-                bounds.is_some_and(|it| it.min < charge.fee)
-            }));
-        }
         for id in ids {
             if self.entries[&id].stale_height.is_none() {
                 self.mark_stale(id);
             }
         }
+    }
+
+    /// Updates which queues are unfunded. Returns the next entry of each queue whose payer is not known
+    /// to cover its fee, unless it waits for a pending credit. Credits can still fund the later ones.
+    fn review_queues(&mut self) -> Vec<Hash> {
+        if !self.has_unfunded_queue && self.accounts.are_fees_covered() {
+            self.can_progress = true;
+            return Vec::new();
+        }
+        (self.can_progress, self.has_unfunded_queue) = (false, false);
+        let (mut uncovered, mut changes) = (Vec::new(), Vec::new());
+        for (nonce_key, queue) in &self.queues {
+            let mut is_unfunded = false;
+            if let Some(&id) = queue.ids.get(&queue.committed_nonce) {
+                let Charge { payer, fee, .. } = self.entries[&id].candidate.charge;
+                let bounds = self.accounts.get_bounds(&payer).unwrap_or_default();
+                let may_pay = bounds.max >= fee;
+                self.can_progress |= may_pay;
+                if bounds.min < fee {
+                    is_unfunded = queue.is_unfunded || !may_pay;
+                    uncovered.push((id, payer, is_unfunded, may_pay));
+                }
+            }
+            self.has_unfunded_queue |= is_unfunded;
+            changes.extend((is_unfunded != queue.is_unfunded).then_some((*nonce_key, is_unfunded)));
+        }
+        for (nonce_key, is_unfunded) in changes {
+            self.set_unfunded(&nonce_key, is_unfunded);
+        }
+        // After a credit of an unknown amount, one check gives the balance for all waiting queues.
+        let mut checked_payers = HashSet::default();
+        uncovered.retain(|&(_, payer, is_unfunded, may_pay)| {
+            let is_waiting = is_unfunded && self.is_credit_pending(&payer);
+            !is_waiting || (may_pay && checked_payers.insert(payer))
+        });
+        Vec::from_iter(uncovered.into_iter().map(|(id, ..)| id))
     }
 }

@@ -16,6 +16,7 @@ mod admission;
 mod builder;
 mod candidate;
 mod commits;
+mod credits;
 mod pool;
 mod projection;
 mod refusal;

@@ -13,6 +13,7 @@ use crate::{
     Candidate, HashMap,
     accounts::{Accounts, BalanceBounds},
     commits::BlockEffects,
+    credits::PendingCredits,
     sum_tree::SumTree,
 };
 
@@ -85,15 +86,28 @@ impl Entry {
 pub(crate) struct Queue {
     /// The counter's value at the committed version.
     pub(crate) committed_nonce: u64,
-    /// The first nonce from `committed_nonce` on that is not stored. Only the entries below it are
-    /// *executable*, and reserve funds in `Mempool::accounts`.
+    /// The first nonce from `committed_nonce` on that is not stored.
     pub(crate) pending_nonce: u64,
+    /// Whether the payer of the first entry was known to have less than its fee, and no commit has
+    /// shown otherwise since. The queue may never pay, so it counts as behind a gap.
+    pub(crate) is_unfunded: bool,
     /// By nonce; none is below `committed_nonce`.
     pub(crate) ids: BTreeMap<u64, Hash>,
     /// The reservations of all entries that are not stale, by account and nonce.
     reservations: SumTree<(AccountId, u64)>,
     /// The queue's member of `Mempool::eviction_order`.
     eviction_rank: Option<EvictionRank>,
+}
+
+impl Queue {
+    /// Returns the nonce below which the entries are *executable*, and reserve funds in
+    /// `Mempool::accounts`.
+    fn get_executable_end(&self) -> u64 {
+        match self.is_unfunded {
+            true => 0,
+            false => self.pending_nonce,
+        }
+    }
 }
 
 /// Only a queue's last transaction is evicted, which leaves no gap. One behind a gap, or a stale
@@ -115,6 +129,11 @@ pub struct Mempool {
     /// By the key of the nonce counter; none is empty.
     pub(crate) queues: HashMap<Key, Queue>,
     pub(crate) accounts: Accounts,
+    pub(crate) credits: PendingCredits,
+    /// Whether the last commit left a queue whose first entry may be able to pay.
+    pub(crate) can_progress: bool,
+    /// Whether any queue may have [`Queue::is_unfunded`].
+    pub(crate) has_unfunded_queue: bool,
     /// The minimum fees at `version`, of assets that exist.
     pub(crate) min_fees: HashMap<u32, u64>,
     /// Newest first; the first is that of `version`.
@@ -135,6 +154,9 @@ impl Mempool {
             entries: HashMap::default(),
             queues: HashMap::default(),
             accounts: Accounts::default(),
+            credits: PendingCredits::default(),
+            can_progress: true,
+            has_unfunded_queue: false,
             min_fees: HashMap::default(),
             recent_effects: VecDeque::new(),
             arrival_count: 0,
@@ -181,7 +203,29 @@ impl Mempool {
             return reserved_amount;
         };
         let sum_below = |nonce| queue.reservations.sum_below(&(account, nonce));
-        reserved_amount + sum_below(validity.nonce) - sum_below(queue.pending_nonce)
+        reserved_amount + sum_below(validity.nonce) - sum_below(queue.get_executable_end())
+    }
+
+    /// Returns whether a stored transaction may still pay into `account`.
+    pub(crate) fn is_credit_pending(&self, account: &AccountId) -> bool {
+        self.can_progress && self.credits.contains(account)
+    }
+
+    /// Sets [`Queue::is_unfunded`]. A change takes one step for each entry before the first gap.
+    pub(crate) fn set_unfunded(&mut self, nonce_key: &Key, is_unfunded: bool) {
+        let queue = self.queues.get_mut(nonce_key);
+        let Some(queue) = queue.filter(|it| it.is_unfunded != is_unfunded) else {
+            return;
+        };
+        queue.is_unfunded = is_unfunded;
+        self.has_unfunded_queue |= is_unfunded;
+        for (_, id) in queue.ids.range(..queue.pending_nonce) {
+            match queue.is_unfunded {
+                true => self.accounts.release_funds(&self.entries[id]),
+                false => self.accounts.reserve_funds(&self.entries[id]),
+            }
+        }
+        self.update_queue(nonce_key);
     }
 
     /// Restores the invariants of the queue of `nonce_key` after a change.
@@ -198,12 +242,14 @@ impl Mempool {
         };
         // Only a removal undoes this, so the steps are amortized over the admissions.
         while let Some(id) = queue.ids.get(&queue.pending_nonce) {
-            self.accounts.reserve_funds(&self.entries[id]);
+            if !queue.is_unfunded {
+                self.accounts.reserve_funds(&self.entries[id]);
+            }
             queue.pending_nonce += 1;
         }
         let entry = &self.entries[&id];
         let rank = EvictionRank {
-            is_funded: last_nonce < queue.pending_nonce && entry.stale_height.is_none(),
+            is_funded: last_nonce < queue.get_executable_end() && entry.stale_height.is_none(),
             priority: entry.priority,
             id,
         };
@@ -224,9 +270,10 @@ impl Mempool {
                 queue.reservations.insert((account, validity.nonce), amount);
             }
         }
-        if validity.nonce < queue.pending_nonce {
+        if validity.nonce < queue.get_executable_end() {
             self.accounts.reserve_funds(&entry);
         }
+        self.credits.add_transaction(&entry.candidate);
         self.stale_order.extend(entry.get_stale_rank());
         self.expiry_order.extend(entry.get_expiry_rank());
         self.byte_count += entry.candidate.bytes.len();
@@ -240,9 +287,10 @@ impl Mempool {
         let queue = self.queues.get_mut(&validity.nonce_key);
         let queue = queue.expect("an entry has a queue");
         queue.ids.remove(&validity.nonce);
-        if validity.nonce < queue.pending_nonce {
+        if validity.nonce < queue.get_executable_end() {
             self.accounts.release_funds(&entry);
         }
+        self.credits.remove_transaction(&entry.candidate);
         match entry.get_stale_rank() {
             Some(rank) => drop(self.stale_order.remove(&rank)),
             None => (entry.reservations.iter())
@@ -268,6 +316,7 @@ impl Mempool {
         let queue = self.queues.entry(validity.nonce_key).or_insert(Queue {
             committed_nonce,
             pending_nonce: committed_nonce,
+            is_unfunded: false,
             ids: BTreeMap::new(),
             reservations: SumTree::default(),
             eviction_rank: None,
@@ -293,12 +342,12 @@ impl Mempool {
         let validity = self.unlink_entry(id).candidate.validity;
         let queue = self.queues.get_mut(&validity.nonce_key);
         let queue = queue.expect("an entry has a queue");
-        if validity.nonce < queue.pending_nonce {
+        if validity.nonce < queue.get_executable_end() {
             for (_, id) in queue.ids.range(validity.nonce..queue.pending_nonce) {
                 self.accounts.release_funds(&self.entries[id]);
             }
-            queue.pending_nonce = validity.nonce;
         }
+        queue.pending_nonce = queue.pending_nonce.min(validity.nonce);
         self.update_queue(&validity.nonce_key);
     }
 

@@ -500,6 +500,287 @@ fn operation_above_a_balance_reserves_no_debit_whoever_pays_its_fee() {
     }
 }
 
+fn sign_deposit(chain: &Chain, fields: Fields, recipient: usize, amount: u64) -> Vec<u8> {
+    let outputs = [Output::new(chain.addresses[recipient], amount)];
+    chain.sign_operation(fields, Operation::Transfer(&outputs))
+}
+
+/// Commits a sweep of the balance of `account`, as another validator's block.
+fn commit_sweep(chain: &mut Chain, account: usize) {
+    let fields = Fields {
+        sender: account,
+        lane: 9,
+        ..FIRST
+    };
+    chain.commit_rival(chain.sign_operation(fields, Operation::Sweep(&[9; 32])));
+    chain.recheck_stale();
+}
+
+/// Commits a block of another validator, while the pool has a transaction that can execute.
+fn commit_busy_block(chain: &mut Chain) {
+    let fields = Fields {
+        sender: ISSUER,
+        ..FIRST
+    };
+    chain.admit_all(&[chain.sign_payment(fields, 1)]);
+    chain.commit_block(&chain.pack_block(&[[0]]));
+}
+
+#[test]
+fn lane_with_an_empty_balance_waits_for_a_pending_credit() {
+    let chain = Chain::new();
+    let recipient = chain.addresses[0];
+    let by_issuer = Fields {
+        sender: ISSUER,
+        lane: 1,
+        ..FIRST
+    };
+    for credit in [
+        sign_deposit(&chain, by_issuer, 0, 10),
+        chain.sign_operation(by_issuer, Operation::Mint(&Output::new(recipient, 10))),
+        chain.sign_operation(
+            Fields {
+                sender: 1,
+                ..by_issuer
+            },
+            Operation::Sweep(&recipient),
+        ),
+    ] {
+        let mut chain = Chain::new();
+        chain.admit_all(&chain.sign_queue(1));
+        chain.admit_all(&[credit]);
+        commit_sweep(&mut chain, 0);
+        for _ in 0..3 {
+            commit_busy_block(&mut chain);
+            assert_eq!(chain.pool.iter_stale().count(), 0);
+        }
+        let statuses = [(); 3].map(|()| chain.commit_next_block()).concat();
+        assert_eq!(statuses, [0; 7]);
+    }
+}
+
+#[test]
+fn mutual_payments_of_the_whole_balance_commit_in_blocks_of_any_size() {
+    for max_transaction_count in 1..8 {
+        let mut chain = Chain::new();
+        let amounts = [600, BALANCE - 2, BALANCE - 3, BALANCE - 4, 1];
+        chain.admit_all(&sign_mutual_payments(&chain, &amounts));
+        let limits = BlockLimits {
+            max_transaction_count,
+            ..BlockLimits::default()
+        };
+        let statuses = [(); 10].map(|()| {
+            let block = chain.pool.build_block(chain.get_context(0), [], limits);
+            let statuses = chain.commit_block(&block);
+            chain.recheck_stale();
+            statuses
+        });
+        assert_eq!(statuses.concat(), [0; 10]);
+    }
+}
+
+#[test]
+fn waiting_lane_is_dropped_once_its_credit_has_failed() {
+    let mut chain = Chain::new();
+    chain.admit_all(&chain.sign_queue(1));
+    let credit = sign_deposit(&chain, Fields { sender: 1, ..FIRST }, 0, BALANCE + 1);
+    chain.admit_all(&[credit]);
+    commit_sweep(&mut chain, 0);
+    commit_busy_block(&mut chain);
+    assert_eq!(chain.pool.count_transactions(), 7);
+    assert_eq!(chain.commit_next_block(), [9, 0]);
+    assert_eq!(chain.pool.count_transactions(), 0);
+}
+
+/// Returns a chain on which accounts 0 and 1 have no balance, and a pending payment to each other
+/// with a high fee. An exchange of all that account 2 has in asset 1 follows that of account 0.
+fn create_deadlock(options: MempoolOptions) -> Chain {
+    let mut chain = Chain::new();
+    chain.pool = Mempool::new(StateVersion::default(), options);
+    let fields = Fields { fee: 100, ..FIRST };
+    let legs = [Leg::new(chain.addresses[2], chain.addresses[0], 1, BALANCE)];
+    chain.admit_all(&[
+        sign_deposit(&chain, fields, 1, 200),
+        sign_deposit(
+            &chain,
+            Fields {
+                sender: 1,
+                ..fields
+            },
+            0,
+            200,
+        ),
+        chain.sign_operation(Fields { nonce: 1, ..fields }, Operation::Exchange(&legs)),
+    ]);
+    commit_busy_block(&mut chain);
+    commit_sweep(&mut chain, 0);
+    commit_sweep(&mut chain, 1);
+    commit_busy_block(&mut chain);
+    assert_eq!(chain.pool.count_transactions(), 4);
+    chain
+}
+
+#[test]
+fn lanes_that_wait_for_each_other_enter_no_block_and_are_dropped_when_no_other_can_execute() {
+    let mut chain = create_deadlock(MempoolOptions::default());
+    assert_eq!(chain.commit_next_block(), [0]);
+    assert_eq!(chain.pool.count_transactions(), 0);
+}
+
+#[test]
+fn waiting_lane_reserves_no_balance_of_a_counterparty_and_is_evicted_first() {
+    let mut chain = create_deadlock(MempoolOptions {
+        max_transaction_count: 4,
+        ..MempoolOptions::default()
+    });
+    let fields = Fields {
+        sender: 2,
+        asset: 1,
+        ..FIRST
+    };
+    for nonce in 0..3 {
+        chain.admit_all(&[chain.sign_payment(Fields { nonce, ..fields }, 1)]);
+    }
+    assert_eq!(chain.commit_next_block(), [0; 4]);
+}
+
+/// A sweep into the payer makes its balance unknown at every commit.
+#[test]
+fn credits_of_unknown_amounts_cause_one_check_and_keep_waiting_lanes_first_for_eviction() {
+    let mut chain = Chain::new();
+    let options = MempoolOptions {
+        max_transaction_count: 11,
+        ..MempoolOptions::default()
+    };
+    chain.pool = Mempool::new(StateVersion::default(), options);
+    for (lane, nonce) in (0..5).flat_map(|lane| [(lane, 0), (lane, 1)]) {
+        let fields = Fields {
+            lane,
+            nonce,
+            fee: 90,
+            ..FIRST
+        };
+        chain.admit_all(&[sign_deposit(&chain, fields, 0, 1)]);
+    }
+    let sign_sweep = |chain: &Chain, sender, nonce, recipient: &Address| {
+        let fields = Fields {
+            sender,
+            sponsor: Some(ISSUER),
+            lane: 9,
+            nonce,
+            ..FIRST
+        };
+        chain.sign_operation(fields, Operation::Sweep(recipient))
+    };
+    let [payer, intermediary, ..] = chain.addresses;
+    commit_sweep(&mut chain, 1);
+    for nonce in 0..3 {
+        let deposit = Fields {
+            sender: 2,
+            nonce,
+            ..FIRST
+        };
+        let mut block = vec![
+            sign_sweep(&chain, 0, 0, &[9; 32]),
+            chain.sign_operation(
+                deposit,
+                Operation::Transfer(&[Output::new(intermediary, 1)]),
+            ),
+            sign_sweep(&chain, 1, nonce + 1, &payer),
+        ];
+        block.drain(..usize::from(nonce > 0));
+        let statuses = chain.commit_block(&chain.pack_block(&block));
+        assert_eq!(statuses, vec![0; block.len()]);
+        let expected_count = if nonce == 0 { 5 } else { 1 };
+        assert_eq!(chain.pool.iter_stale().count(), expected_count);
+        chain.recheck_stale();
+        assert_eq!(chain.pool.count_transactions(), 10);
+    }
+    for nonce in 0..11 {
+        let fields = Fields {
+            sender: ISSUER,
+            nonce,
+            ..FIRST
+        };
+        chain.admit_all(&[chain.sign_payment(fields, 1)]);
+    }
+    assert_eq!(chain.commit_next_block(), [0; 11]);
+}
+
+#[test]
+fn burn_of_a_frozen_balance_lets_no_unpaid_payment_into_a_block() {
+    for committed_count in 0..=3 {
+        let mut chain = Chain::new();
+        let victim = chain.addresses[0];
+        let operations = [
+            Operation::SetFrozen(&victim, true),
+            Operation::BurnFrozen(&victim, BALANCE),
+            Operation::SetFrozen(&victim, false),
+        ];
+        let changes = Vec::from_iter((0..).zip(operations).map(|(nonce, operation)| {
+            let fields = Fields {
+                sender: ISSUER,
+                nonce,
+                fee: 9,
+                ..FIRST
+            };
+            chain.sign_operation(fields, operation)
+        }));
+        chain.admit_all(&chain.sign_queue(1));
+        chain.admit_all(&changes);
+        chain.commit_block(&chain.pack_block(&changes[..committed_count]));
+        assert_eq!(chain.commit_next_block(), vec![0; 3 - committed_count]);
+        assert_eq!(chain.pool.count_transactions(), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the payments need further blocks")]
+fn payments_that_a_mint_funds_share_its_block() {
+    let mut chain = Chain::new();
+    let by_issuer = Fields {
+        sender: ISSUER,
+        ..FIRST
+    };
+    let output = Output::new(chain.addresses[0], BALANCE);
+    chain.admit_all(&[chain.sign_operation(by_issuer, Operation::Mint(&output))]);
+    for (nonce, amount) in (0..).zip([600, 600, 1]) {
+        chain.admit_all(&[chain.sign_payment(Fields { nonce, ..FIRST }, amount)]);
+    }
+    let statuses = [(); 2].map(|()| chain.commit_next_block());
+    assert_eq!(statuses.concat(), [0; 4]);
+    assert!(statuses[1].is_empty(), "the payments need further blocks");
+}
+
+/// Builds a block on an uncommitted one that has the obstacle of `index`, which the pool lacks.
+fn check_unknown_ancestor(index: usize) {
+    let mut chain = Chain::new();
+    chain.admit_all(&chain.sign_queue(1));
+    let parent = chain.pack_block(&[&chain.sign_obstacles()[index]]);
+    let block = chain.build_block(std::slice::from_ref(&parent));
+    assert_eq!(chain.commit_block(&parent), [0]);
+    let statuses = chain.commit_block(&block);
+    assert!(statuses.is_empty(), "unpaid transactions: {statuses:?}");
+}
+
+#[test]
+fn debit_in_an_unknown_ancestor_lets_no_unpaid_payment_into_a_block() {
+    check_unknown_ancestor(0);
+    check_unknown_ancestor(1);
+}
+
+#[test]
+#[should_panic(expected = "unpaid transactions")]
+fn freeze_in_an_unknown_ancestor_lets_no_unpaid_payment_into_a_block() {
+    check_unknown_ancestor(2);
+}
+
+#[test]
+#[should_panic(expected = "unpaid transactions")]
+fn minimum_fee_in_an_unknown_ancestor_lets_no_unpaid_payment_into_a_block() {
+    check_unknown_ancestor(3);
+}
+
 fn sign_random_transaction(chain: &Chain, random: &mut StdRng) -> Vec<u8> {
     let (sender, lane) = (random.random_range(0..4), random.random_range(0..2));
     let nonce_key = RecordId::LaneNonce(lane, &chain.addresses[sender]).derive_key();

@@ -281,3 +281,29 @@ async fn funded_payment_commits_behind_a_sponsored_transfer_above_the_balance() 
         [Some(9), Some(0)]
     );
 }
+
+#[tokio::test]
+async fn exchange_without_the_signature_of_a_leg_reserves_nothing() {
+    let (devnet, victim, sender) = (start_devnet(), derive_key(0), derive_key(1));
+    let legs = [Leg::new(*victim.address(), PAYEE, 0, BALANCE)];
+    for nonce in [1, 0] {
+        let body = TransactionBody {
+            chain_id: 1,
+            lane: 0,
+            asset: 0,
+            nonce,
+            expiry_height: u64::MAX,
+            fee: 1,
+            sender: sender.address(),
+            fee_payer: None,
+            memo: &[],
+            operation: Operation::Exchange(&legs),
+        };
+        let mut forged = body.sign(&[&sender, &victim]);
+        *forged.iter_mut().nth_back(20).unwrap() ^= 1;
+        let report = devnet.submit_one(&forged).await;
+        assert_eq!(get_error_code(&report), "invalid_signature");
+    }
+    let report = devnet.commit_one(&sign_payment(FIRST)).await;
+    assert_eq!(report.status, Some(0));
+}
