@@ -10,6 +10,7 @@ import argparse
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, suppress
+from pathlib import Path
 from typing import assert_never
 
 import kiroa
@@ -141,7 +142,9 @@ def index_block(
 def open_client(database: sqlite3.Connection, directory: str) -> kiroa.Client:
     """Opens a client in the history that `database` was filled from."""
     (history_id,) = database.execute("SELECT max(id) FROM history").fetchone()
-    return kiroa.Client(directory, role="query", history_id=history_id)
+    # The bundle of an added client has only the key of its own role.
+    has_query_key = Path(directory, "credentials", "query.key").exists()
+    return kiroa.Client(directory, role="query" if has_query_key else None, history_id=history_id)
 
 
 def index_file(database: sqlite3.Connection, client: kiroa.Client, path: str) -> None:

@@ -141,6 +141,34 @@ def test_refused_blocks_raise_typed_errors_and_change_nothing(start_cluster, den
     assert_refused("behind_client", client.submit_block, dense.blocks[2])
 
 
+def test_queries_below_the_acknowledged_height_raise_behind_client(start_cluster, dense):
+    client = start_cluster().open_client()
+    client.submit_block(dense.blocks[0])
+    client.acknowledge_height(2)
+    for query, argument in [(client.get_records, [bytes(32)]), (client.check_transactions, [b""])]:
+        error = assert_refused("behind_client", query, argument)
+        assert error.fields == {"committed_height": 1, "acknowledged_height": 2}
+    assert client.get_records([bytes(32)], height=1).header.height == 1
+
+
+def test_encoded_block_raises_type_error(start_cluster, dense):
+    client, encoded = start_cluster().open_client(), dense.blocks[1].encode()
+    for call in (client.submit_block, client.speculate_block):
+        with pytest.raises(TypeError, match=r"expected a kiroa\.Block, found bytes"):
+            call(encoded)
+    results = client.submit_blocks([dense.blocks[0], encoded])
+    dense.assert_results([next(results)], range(1, 2))
+    with pytest.raises(TypeError, match="found bytes"):
+        next(results)
+
+
+def test_history_id_may_be_in_upper_case(start_cluster):
+    cluster = start_cluster()
+    history_id = cluster.open_client().history_id
+    client = cluster.open_client(history_id=history_id.upper())
+    assert (client.history_id, client.get_result(0).header.height) == (history_id, 0)
+
+
 def test_next_block_does_not_follow_a_rival_of_the_clients_last_commit(tmp_path, dense):
     with ExitStack() as resources:
         flags = "--shards 1 --partitions 1"

@@ -162,6 +162,17 @@ def test_feed_of_a_cluster_without_the_option_names_it(start_cluster, dense):
         next(client.stream_changes(1))
 
 
+@pytest.mark.parametrize("role", ["admin", "backup", "query"])
+def test_indexer_reads_with_the_bundle_of_an_added_client(start_cluster, dense, tmp_path, role):
+    cluster = start_cluster(FEED, layout="--shards 1 --partitions 1")
+    bundle = run_command("credentials", "--dir", cluster.directory, "add", "reader", "--role", role)
+    run_command("cluster", "--dir", cluster.directory, "wait", "--timeout", "120s")
+    list(cluster.open_client().submit_blocks(dense.blocks))
+    command = [sys.executable, REPOSITORY / "python/examples/indexer.py", "--dir", bundle]
+    command += ["--blocks", dense.directory / "blocks.bin", "--database", tmp_path / "index.sqlite"]
+    subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+
+
 def test_indexer_resumes_after_crashes_and_ends_at_the_proven_state(start_cluster, dense, tmp_path):
     cluster, database_path = start_cluster(FEED), tmp_path / "index.sqlite"
     client = cluster.open_client()

@@ -2,10 +2,9 @@
 
 use bytes::Bytes;
 use kiroa_api::proto;
-use kiroa_protocol::api::ApiError;
 use kiroa_types::StateVersion;
 
-use crate::{Client, ClientError, error::parse_response};
+use crate::{Client, ClientError, error::parse_response, queries::check_answer_height};
 
 /// The options of [`Client::check_transactions`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,15 +66,10 @@ impl Client {
         let min_height = options.parent.map_or(self.get_acknowledged_height(), |_| 0);
         let call = self.call_leader(|mut coordinator| async move {
             let response = coordinator.check_transactions(request.clone()).await?;
-            // A deposed coordinator may still answer from the last version that it committed.
-            match &response.get_ref().parent {
-                Some(parent) if parent.height < min_height => {
-                    Err(kiroa_api::encode_status(ApiError::NotActive))
-                }
-                _ => Ok(response),
-            }
+            let parent_height = response.get_ref().parent.as_ref().map(|it| it.height);
+            check_answer_height(coordinator, response, parent_height, min_height).await
         });
-        let response = call.await?;
+        let response = call.await??;
         let results: Option<Vec<_>> = response.results.into_iter().map(parse_check).collect();
         let count = transactions.len();
         Ok(CheckReport {

@@ -1,12 +1,19 @@
 //! Queries of committed results and records.
 
 use futures::{Stream, stream};
-use kiroa_api::{ReadAhead, proto};
+use kiroa_api::{
+    ReadAhead,
+    proto::{self, coordinator_client::CoordinatorClient},
+};
 use kiroa_protocol::api::{ApiError, BlockResult, Record};
 use kiroa_types::{Hash, Header, Key, RuntimeDescription, StateVersion, Value};
+use tonic::{Response, Status};
 
 use crate::{
-    Client, ClientError, client::Connection, error::parse_response, leader::Leader,
+    Client, ClientError,
+    client::{Connection, HistoryChannel},
+    error::parse_response,
+    leader::Leader,
     task::start_task,
 };
 
@@ -42,6 +49,37 @@ fn verify_record(header: &Header, record: &Record) -> Result<(), ClientError> {
     })?;
     kiroa_trie::verify_proof(&header.state_root, &key, &value, &record.proof)
         .map_err(|cause| ClientError::InvalidProof { key, cause })
+}
+
+/// Returns `response`, which `coordinator` read at `height`, unless that is below `acknowledged_height`.
+/// A deposed coordinator may still answer from the last version that it committed, so only a refusal
+/// that a quorum has confirmed shows that the cluster is behind.
+pub(crate) async fn check_answer_height<T>(
+    mut coordinator: CoordinatorClient<HistoryChannel>,
+    response: Response<T>,
+    height: Option<u64>,
+    acknowledged_height: u64,
+) -> Result<Response<Result<T, ApiError>>, Status> {
+    if height.is_none_or(|it| it >= acknowledged_height) {
+        return Ok(response.map(Ok));
+    }
+    let request = proto::GetResultRequest {
+        height: acknowledged_height,
+        ..Default::default()
+    };
+    let refusal = coordinator.get_result(request).await.err();
+    match refusal.as_ref().and_then(kiroa_api::decode_status) {
+        // As a response, it passes the check for a restored host too.
+        Some(ApiError::NotCommitted {
+            committed_height, ..
+        }) => Ok(response.map(|_| {
+            Err(ApiError::BehindClient {
+                committed_height,
+                acknowledged_height,
+            })
+        })),
+        _ => Err(kiroa_api::encode_status(ApiError::NotActive)),
+    }
 }
 
 impl Client {
@@ -178,7 +216,7 @@ impl Client {
 
     /// Returns the records of `keys` at a retained `height`, after verifying each proof against
     /// the returned header. Without `height` it reads the latest committed version, which is never
-    /// below [`Self::get_acknowledged_height`].
+    /// below [`Self::get_acknowledged_height`]; a cluster below that gives [`ApiError::BehindClient`].
     pub async fn get_records(
         &self,
         keys: &[Key],
@@ -188,19 +226,14 @@ impl Client {
             keys: keys.iter().map(|key| key.0.to_vec().into()).collect(),
             height,
         };
-        let min_height = height.unwrap_or_else(|| self.get_acknowledged_height());
+        let min_height = height.map_or(self.get_acknowledged_height(), |_| 0);
         let response = self.call_leader(|mut coordinator| async move {
             let response = coordinator.get_records(request.clone()).await?;
             let header = response.get_ref().header.as_ref();
-            // A deposed coordinator may still answer from the last version that it committed.
-            match header.and_then(|header| header.version.as_ref()) {
-                Some(version) if height.is_none() && version.height < min_height => {
-                    Err(kiroa_api::encode_status(ApiError::NotActive))
-                }
-                _ => Ok(response),
-            }
+            let answer_height = header.and_then(|it| Some(it.version.as_ref()?.height));
+            check_answer_height(coordinator, response, answer_height, min_height).await
         });
-        let response = response.await?;
+        let response = response.await??;
         let header = parse_response::<proto::Header, Header>(response.header)?;
         check_height(&header, height.unwrap_or(header.version.height))?;
         let records: Vec<Record> =

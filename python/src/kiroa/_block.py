@@ -99,6 +99,13 @@ class Block:
                 raise ValueError(f"batch {index} has {len(batch) - file.tell()} trailing bytes")
 
 
+def check_block(block: object) -> Block:
+    """Returns `block`, or raises `TypeError`."""
+    if not isinstance(block, Block):
+        raise TypeError(f"expected a kiroa.Block, found {type(block).__name__}")
+    return block
+
+
 def _read_block(file: BinaryIO) -> Block:
     height, fee_recipient, batch_count = _PREFIX.unpack(_read_exactly(file, _PREFIX.size))
     _check_limit("batches", batch_count, _MAX_BATCHES)

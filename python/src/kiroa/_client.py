@@ -11,7 +11,7 @@ from typing import Self
 import grpc
 
 from kiroa import _records
-from kiroa._block import Block
+from kiroa._block import Block, check_block
 from kiroa._channel import ReloadingChannel
 from kiroa._check import CheckReport, parse_check_report
 from kiroa._cluster import ClusterDirectory, Role
@@ -44,6 +44,15 @@ def _report_deposed_coordinator() -> ApiError:
     return ApiError("not_active", "the coordinator that answered no longer leads", True, None)
 
 
+def _report_lost_blocks(committed_height: int, acknowledged_height: int) -> ApiError:
+    message = (
+        f"the cluster has committed height {committed_height}, but the client saw height "
+        f"{acknowledged_height} committed; its state was lost or restored from an old copy"
+    )
+    fields = {"committed_height": committed_height, "acknowledged_height": acknowledged_height}
+    return ApiError("behind_client", message, False, fields)
+
+
 def _report_missing_receipts(height: int) -> ApiError:
     message = f"the receipts of height {height} are no longer retained"
     return ApiError("not_retained", message, False, {"height": height})
@@ -64,8 +73,9 @@ class Client:
     """A thread-safe client that follows the active coordinator.
 
     `directory` is a cluster directory or client bundle. `role` selects the credentials; the default
-    is "admin" if they are present. Calls are retried for `timeout` seconds. Large blocks go
-    straight to the shards if `is_direct_upload_enabled` and they are reachable.
+    is the first of "admin", "backup" and "query" that is present. Calls are retried for `timeout`
+    seconds. Large blocks go straight to the shards if `is_direct_upload_enabled` and they are
+    reachable.
 
     The client stays in one history: `history_id`, which an earlier process stored, or else the one
     that `directory` has now. After a recovery, its calls raise the `ApiError` "other_history".
@@ -116,7 +126,7 @@ class Client:
         return self._tracker.acknowledged_height
 
     def acknowledge_height(self, height: int) -> None:
-        """Restores a stored `acknowledged_height`. A cluster below it refuses blocks."""
+        """Restores a stored `acknowledged_height`. A cluster below it raises "behind_client"."""
         self._tracker.acknowledge_height(height)
 
     def _request_status(self, must_be_ready: bool) -> ClusterStatus:
@@ -186,7 +196,7 @@ class Client:
 
         "busy" is raised without a retry: finalize or abandon proposals to free capacity.
         """
-        if manifest := self._uploader.upload_block(block):
+        if manifest := self._uploader.upload_block(check_block(block)):
             try:
                 return self._speculate_content(manifest, block, parent)
             except ApiError as error:
@@ -310,6 +320,20 @@ class Client:
         """
         yield from stream_changes(self._cluster, start_height, self._timeout)
 
+    def _check_answer_height(self, height: int, acknowledged_height: int) -> ApiError | None:
+        """A deposed coordinator may still answer from the last version that it committed.
+
+        So only a refusal that a quorum has confirmed shows that the cluster is behind.
+        """
+        if height >= acknowledged_height:
+            return None
+        try:
+            self.get_result(acknowledged_height)
+        except ApiError as error:
+            if error.kind == "not_committed":
+                return _report_lost_blocks(error.fields["committed_height"], acknowledged_height)
+        return _report_deposed_coordinator()
+
     def _request_records(
         self, keys: Sequence[bytes], height: int | None, final_kind: str | None = None
     ) -> RecordSet:
@@ -317,9 +341,7 @@ class Client:
         min_height = self.acknowledged_height if height is None else 0
 
         def find_problem(response: proto.GetRecordsResponse) -> ApiError | None:
-            # A deposed coordinator may still answer from the last version that it committed.
-            is_outdated = response.header.version.height < min_height
-            return _report_deposed_coordinator() if is_outdated else None
+            return self._check_answer_height(response.header.version.height, min_height)
 
         _, response = self._tracker.call_leader(
             lambda stub: stub.GetRecords.future(request), find_problem, final_kind=final_kind
@@ -399,7 +421,7 @@ class Client:
         min_height = 0 if parent else self.acknowledged_height
 
         def find_problem(response: proto.CheckTransactionsResponse) -> ApiError | None:
-            return _report_deposed_coordinator() if response.parent.height < min_height else None
+            return self._check_answer_height(response.parent.height, min_height)
 
         _, response = self._tracker.call_leader(
             lambda stub: stub.CheckTransactions.future(request), find_problem

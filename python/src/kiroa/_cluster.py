@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import grpc
 
@@ -32,7 +32,8 @@ from kiroa._revocation import (
 )
 from kiroa.v1 import kiroa_pb2 as proto
 
-Role = Literal["admin", "query"]
+Role = Literal["admin", "backup", "query"]
+"""From the most to the least privileged."""
 
 _AUTHORITY_NAME = "ca"
 _REPLICAS_PER_LAYOUT = 1000
@@ -248,7 +249,7 @@ class Route:
 
 
 class ClusterDirectory:
-    """Reads and rereads `directory`. Without `role`, it prefers the admin credentials."""
+    """Reads and rereads `directory`. Without `role`, it takes the most privileged credentials."""
 
     def __init__(
         self,
@@ -264,10 +265,10 @@ class ClusterDirectory:
         )
         self._directory = directory.absolute()
         self._presented = PresentedGenerations()
-        has_admin_key = (directory / "credentials" / "admin.key").exists()
-        self._role: Role = role or ("admin" if has_admin_key else "query")
+        roles = (it for it in get_args(Role) if _get_key_pair(directory, it)[1].exists())
+        self._role: Role = role or next(roles, "query")
         revision = _read_revision(directory, self._role, None)
-        self.history_id = revision.history_id if history_id is None else history_id
+        self.history_id = revision.history_id if history_id is None else history_id.lower()
         # The lock protects the fields below it.
         self._lock = threading.Lock()
         self._revision = revision

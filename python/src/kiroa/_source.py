@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from kiroa._block import Block
+from kiroa._block import Block, check_block
 
 # Limit on waiting for a reader that has taken a block from a shared queue to store it.
 _HANDOVER_TIMEOUT_SECONDS = 2.0
@@ -66,7 +66,7 @@ class BlockSource:
                 if is_stopped():
                     return
                 try:
-                    block = self.sources.take_kept_block(self) or next(self._blocks)
+                    block = self.sources.take_kept_block(self) or check_block(next(self._blocks))
                 except StopIteration:
                     return
                 if is_stopped():

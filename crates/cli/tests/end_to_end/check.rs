@@ -196,3 +196,21 @@ fn check_command_prints_statuses_and_nonces_and_names_its_limits() {
         assert_refused(&mut create_check("", &text), cause);
     }
 }
+
+#[tokio::test]
+async fn queries_below_the_acknowledged_height_get_behind_client() {
+    let fixture = Fixture::start("tiny", "--shards 1 --partitions 1");
+    let client = open_query_client(&fixture);
+    client.acknowledge_height(2);
+    let check = client.check_transactions(&[[0]], CheckOptions::default());
+    let errors = [check.await.err(), client.get_records(&[], None).await.err()];
+    let expected = ApiError::BehindClient {
+        committed_height: 0,
+        acknowledged_height: 2,
+    };
+    for error in errors {
+        let is_expected = matches!(&error, Some(ClientError::Api(it)) if *it == expected);
+        assert!(is_expected, "{error:?}");
+    }
+    client.get_records(&[], Some(0)).await.unwrap();
+}
