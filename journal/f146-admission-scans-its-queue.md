@@ -10,7 +10,7 @@
   - Releasing the lock between candidates: the work stays quadratic.
 - **Limit.** The transaction that fills a gap reserves for the entries behind it, which is one step for each of their admissions. Only an expiry or a commit opens a gap again.
 - **Test.** `admission_and_replacement_take_the_same_work_in_queues_of_100_and_16000` counts hash table operations, and `tree_stays_balanced_and_has_the_sums_of_a_map` bounds the tree's depth.
-  The scripts measured time, so no process test replaces them. The first now commits 267 blocks.
+  The first script now commits 267 blocks. A process shows its work only as time, so `gateway/admission_cost_grows_with_the_queue.py`, which compares the sequencer's processor time in two queues, runs only with `-m benchmark`.
 - **Measured** with `cargo bench -p kiroa-mempool` on a busy machine, in nanoseconds for each of 16,000 transactions:
 
 | queues of | in order | reversed | replaced | refused |

@@ -10,9 +10,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The clients and the gateway
 
-- Python's `Client` cannot open a `backup` bundle (seen once). `role="query"`, which the example indexer passes, fails on an added admin's bundle (seen once).
-- Python's `submit_block` and `speculate_block` raise `AttributeError` for `bytes` (seen once). An upper-case `history_id` gives `other_history` (seen once).
-- With `acknowledged_height` above the cluster's, `get_records` and `check_transactions` end in a retryable timeout instead of `behind_client`.
 - Not tried: the consensus and runtime examples, custom Rust client programs, and a power loss under the index.
 
 ## The operator's tools
@@ -35,7 +32,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 - A small congestion window can delay the probes of a bulk connection by seconds after a pause.
 - An election does not wait again for a witness that returns within 2 s of the last wait for it.
 - One hung query blocks the other queries of a paged replica's coordinators while blocks run.
-- With a stripe's journal deleted, the gateway served correctly but refused its next start (seen once). The check of an old index skips the records of the genesis.
 - Profile 15 of the recorder, seed 7214, went 10.9 s without a commit (seen once).
 - A recovery's rollback may be refused if its blocks are only in `salvage`, and may report a wrong root below a split's origin.
 - A child whose link has a round trip above 1 s may count as stalled. The backup's read-ahead exceeded `--max-base-rate` by a third (seen once).

@@ -29,12 +29,16 @@ SLOW_SCRIPTS = [
 ]
 # As those, but their issues are fixed, so they must pass.
 FIXED_SLOW_SCRIPTS = [
+    "gateway/admission_cost_grows_with_the_queue",
     "gateway/concurrent_batches_never_commit",
     "history/retained_blocks_exceed_replica_memory_limit",
 ]
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
-OTHER_SCRIPTS = ["membership/older_leader_stops_commits_without_one_replica"]
+OTHER_SCRIPTS = [
+    "gateway/stalled_uploads_refuse_large_requests",
+    "membership/older_leader_stops_commits_without_one_replica",
+]
 
 
 def list_cases() -> list:

@@ -144,6 +144,29 @@ fn read_genesis(client: &Client, options: &GatewayOptions) -> Result<GenesisReco
     Ok(genesis)
 }
 
+/// Compares the index of an earlier release with the `confirmed` genesis, or else with a file that has
+/// the cluster's digest. Such an index may have outlived its genesis file.
+fn check_unnumbered_genesis(
+    client: &Client,
+    index: &Index,
+    confirmed: Option<GenesisRecords>,
+    options: &GatewayOptions,
+) -> Result<(), IndexError> {
+    if !index.has_unnumbered_genesis() {
+        return Ok(());
+    }
+    let has_digest = client.cluster().config.genesis_digest != Hash::ZERO;
+    let read_file = || has_digest.then(|| read_genesis(client, options).ok())?;
+    match confirmed.or_else(read_file) {
+        Some(genesis) => index.check_genesis(&genesis),
+        None => {
+            let path = options.genesis_path.display();
+            tracing::warn!(%path, "cannot compare the index with a missing or unconfirmed genesis");
+            Ok(())
+        }
+    }
+}
+
 /// Opens the block file after the block of the indexed `height`, so that damage to an earlier length
 /// hides no later block. A file that begins after a restore lacks that block.
 fn open_after_height<R: Read + Seek>(
@@ -257,6 +280,7 @@ impl Follower {
         let chain = match chain {
             Some(chain) => {
                 let (height, block_path) = (chain.version.height, &options.block_path);
+                block_in_place(|| check_unnumbered_genesis(&client, &index, genesis, options))?;
                 block_in_place(|| index.check_unnumbered_writes(height, block_path))?;
                 chain
             }

@@ -1,11 +1,14 @@
 //! The JSON messages. Their documentation is part of the OpenAPI description.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, fmt};
 
 use bytes::Bytes;
 use kiroa_ledger::Status;
 use kiroa_types::Hash;
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{Error, SeqAccess, Visitor},
+};
 use utoipa::{IntoParams, ToSchema};
 
 const MAX_REQUEST_TRANSACTIONS: usize = 4096;
@@ -15,9 +18,40 @@ const MAX_REQUEST_TRANSACTIONS: usize = 4096;
 #[serde(deny_unknown_fields)]
 pub(crate) struct Submission<'a> {
     /// Up to 4,096 transactions, each in hex.
-    #[serde(borrow)]
+    #[serde(borrow, deserialize_with = "deserialize_transactions")]
     #[schema(value_type = Vec<String>)]
     pub(crate) transactions: Vec<Cow<'a, str>>,
+}
+
+/// Stores no entry above the limit, because a list of empty strings takes eight times the memory of its JSON.
+fn deserialize_transactions<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<Vec<Cow<'static, str>>, D::Error> {
+    struct ListVisitor;
+
+    impl<'a> Visitor<'a> for ListVisitor {
+        type Value = Vec<Cow<'static, str>>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: SeqAccess<'a>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let (mut transactions, mut count) = (Vec::new(), 0);
+            while let Some(text) = entries.next_element()? {
+                count += 1;
+                transactions.extend((count <= MAX_REQUEST_TRANSACTIONS).then_some(text));
+            }
+            match count > MAX_REQUEST_TRANSACTIONS {
+                true => Err(A::Error::custom(format_args!(
+                    "transactions has {count} entries, above the limit of {MAX_REQUEST_TRANSACTIONS}"
+                ))),
+                false => Ok(transactions),
+            }
+        }
+    }
+
+    deserializer.deserialize_seq(ListVisitor)
 }
 
 /// Decodes hex digits in either case, optionally after `0x`.
@@ -32,12 +66,6 @@ pub fn parse_submission(body: &[u8]) -> Result<Vec<Bytes>, String> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let Submission { transactions } = serde_json::from_slice(body)
         .map_err(|cause| format!("expected {{\"transactions\": [HEX, ...]}}: {cause}"))?;
-    let count = transactions.len();
-    if count > MAX_REQUEST_TRANSACTIONS {
-        return Err(format!(
-            "transactions has {count} entries, above the limit of {MAX_REQUEST_TRANSACTIONS}"
-        ));
-    }
     let decode_entry = |(index, text): (usize, &Cow<'_, str>)| match decode_hex(text) {
         Ok(bytes) => Ok(bytes.into()),
         Err(cause) => Err(format!("transactions[{index}] is not hex: {cause}")),
@@ -263,4 +291,22 @@ pub struct PageQuery {
     pub limit: Option<usize>,
     /// The `next_cursor` of the previous page.
     pub cursor: Option<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_above_the_limit_is_refused_before_it_is_stored() {
+        for count in [MAX_REQUEST_TRANSACTIONS, MAX_REQUEST_TRANSACTIONS + 1] {
+            let body = serde_json::json!({"transactions": vec![""; count]}).to_string();
+            let result = serde_json::from_str::<Submission<'_>>(&body);
+            let stored_count = result.ok().map(|it| it.transactions.len());
+            assert_eq!(
+                stored_count,
+                (count == MAX_REQUEST_TRANSACTIONS).then_some(count)
+            );
+        }
+    }
 }

@@ -1,9 +1,11 @@
 //! What an index must prove before it answers: that it has the cluster's results, and all of them.
 
-use std::{collections::BTreeSet, fs::File, io::ErrorKind, ops::RangeInclusive, path::Path};
+use std::{
+    collections::BTreeSet, fs::File, io::ErrorKind, ops::RangeInclusive, path::Path, sync::OnceLock,
+};
 
-use kiroa_ledger::{Envelope, Status};
-use kiroa_types::{Hash, Header};
+use kiroa_ledger::{Envelope, GenesisRecords, Status};
+use kiroa_types::{GenesisSource, Hash, Header, Key, Partitioning, Value};
 use rayon::prelude::*;
 
 use super::{
@@ -64,6 +66,39 @@ impl Index {
         Ok(start_height..=end_height)
     }
 
+    /// Returns whether a release without numbered writes has imported the genesis into a stripe, and
+    /// no numbered write has followed.
+    pub(crate) fn has_unnumbered_genesis(&self) -> bool {
+        (self.stripes.iter()).any(|it| it.get_highest_result().is_none())
+    }
+
+    /// Fails if the index lacks a record of `genesis`.
+    pub(crate) fn check_genesis(&self, genesis: &GenesisRecords) -> Result<(), IndexError> {
+        tracing::info!("checking the genesis in the index of an earlier release");
+        let failure = OnceLock::new();
+        let check_record = |(key, value): &(Key, Value)| {
+            let store = self.get_store(key);
+            match value.is_absent() || store.read_value(&encode_record_key(key, 0))?.is_some() {
+                true => Ok(()),
+                false => Err(IndexError::Incomplete(store.path.clone())),
+            }
+        };
+        let partitioning = Partitioning::new(1).expect("1 is a power of two");
+        genesis.emit_records(partitioning, 0, &|records| {
+            if let Err(error) = records.iter().try_for_each(check_record) {
+                failure.set(error).ok();
+            }
+        });
+        failure
+            .into_inner()
+            .map_or_else(|| self.flush_stripes(), Err)
+    }
+
+    /// The first numbered write ends these checks, so no journal may be the only copy by then.
+    fn flush_stripes(&self) -> Result<(), IndexError> {
+        (self.stripes.par_iter()).try_for_each(|it| it.store.flush_memtable())
+    }
+
     /// Looks for gaps in the writes that have no number, by comparing them with the block file.
     pub(crate) fn check_unnumbered_writes(
         &self,
@@ -85,9 +120,7 @@ impl Index {
                 "cannot compare the index with damaged or missing blocks"
             );
         }
-        // The first numbered write ends these checks, so no journal may be the only copy by then.
-        let stripes = self.stripes.par_iter();
-        Ok(stripes.try_for_each(|it| it.store.flush_memtable())?)
+        Ok(self.flush_stripes()?)
     }
 
     /// Returns whether the block file has the block of `height`. A stripe's write of a block is

@@ -139,12 +139,26 @@ fn has_keyspace(path: &Path) -> io::Result<bool> {
     }
 }
 
+/// Adds an empty journal to a database that has none. Without one, `fjall` starts its sequence numbers
+/// again, so older entries hide the new ones, and the next start skips those as already flushed.
+fn restore_journal(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        if entry?.path().extension().is_some_and(|it| it == "jnl") {
+            return Ok(());
+        }
+    }
+    let journal_path = path.join("0.jnl");
+    File::create_new(&journal_path)?.sync_all()?;
+    sync_parent(&journal_path)
+}
+
 impl Store {
     pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
         let open = || -> fjall::Result<_> {
             // `fjall` cannot open a database whose creation was interrupted before its keyspace.
-            if !has_keyspace(path)? {
-                remove_database(path)?;
+            match has_keyspace(path)? {
+                true => restore_journal(path)?,
+                false => remove_database(path)?,
             }
             let opened = open_database(path, memtable_bytes)?;
             sync_parent(path)?;

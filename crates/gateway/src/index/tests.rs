@@ -113,6 +113,9 @@ impl Fixture {
             Some(chain) => chain,
             None => index.import_genesis(&self.genesis, &self.headers[0], Ledger)?,
         };
+        if index.has_unnumbered_genesis() {
+            index.check_genesis(&self.genesis)?;
+        }
         index.check_unnumbered_writes(chain.version.height, &self.get_path("blocks.bin"))?;
         let heights = chain.version.height as usize..end_height as usize;
         for (block, offset, changes) in &self.blocks[heights] {
@@ -231,6 +234,51 @@ fn index_of_an_earlier_release_opens_unless_it_has_a_gap() {
     fixture.filter_stripe(&name, |key| !is_in_block(key));
     let error = fixture.open_index(BLOCK_COUNT).err().unwrap().to_string();
     assert!(error.contains(&format!("{name} is damaged")), "{error}");
+}
+
+#[test]
+fn index_of_an_earlier_release_that_lacks_a_record_of_the_genesis_is_refused() {
+    let key = RecordId::Balance(0, SigningKey::from_seed([1; 32]).address()).derive_key();
+    let name = format!("stripe-{}", find_stripe(&key));
+    for height in [0, BLOCK_COUNT] {
+        let fixture = Fixture::new();
+        drop(fixture.open_index(height).unwrap());
+        fixture.remove_write_numbers();
+        fixture.filter_stripe(&name, |it| it != encode_record_key(&key, 0));
+        let error = fixture.open_index(height).err().unwrap().to_string();
+        assert!(error.contains(&format!("{name} is damaged")), "{error}");
+    }
+}
+
+#[test]
+fn stripe_whose_journal_was_deleted_keeps_its_later_writes() {
+    let fixture = Fixture::new();
+    let index = fixture.open_index(3).unwrap();
+    index.stripes[3].store.flush_memtable().unwrap();
+    drop(index);
+    fs::remove_file(fixture.get_path("index/stripe-3/0.jnl")).unwrap();
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    index.stripes[3].store.flush_memtable().unwrap();
+    drop(index);
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    fixture.check_answers(index).unwrap();
+}
+
+#[test]
+fn rejection_after_the_deletion_of_a_journal_survives_a_restart() {
+    let fixture = Fixture::new();
+    let store_rejection = |index: &Index, byte| {
+        let rejection = (Hash([byte; 32]), ErrorDetail::new("expired", ""));
+        index.store_rejections(&[rejection]).unwrap();
+    };
+    let index = fixture.open_index(0).unwrap();
+    (0..10).for_each(|byte| store_rejection(&index, byte));
+    index.rejections.stores.read()[0].flush_memtable().unwrap();
+    drop(index);
+    fs::remove_file(fixture.get_path("index/rejections/0.jnl")).unwrap();
+    store_rejection(&fixture.open_index(0).unwrap(), 10);
+    let index = fixture.open_index(0).unwrap();
+    assert!(index.find_rejection(&Hash([10; 32])).unwrap().is_some());
 }
 
 #[test]

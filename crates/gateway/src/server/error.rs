@@ -12,6 +12,9 @@ use kiroa_sequencer::MempoolError;
 
 use crate::{ErrorDetail, index::IndexError, messages::ErrorBody};
 
+/// A parser's message can quote a whole request, and no budget covers the response of an error.
+const MAX_MESSAGE_BYTES: usize = 4 << 10;
+
 #[derive(Debug)]
 pub(super) struct HttpError {
     status: StatusCode,
@@ -20,7 +23,11 @@ pub(super) struct HttpError {
 
 impl HttpError {
     pub(super) fn new(status: StatusCode, code: &str, message: impl ToString) -> Self {
-        let detail = ErrorDetail::new(code, message);
+        let mut detail = ErrorDetail::new(code, message);
+        if detail.message.len() > MAX_MESSAGE_BYTES {
+            let length = detail.message.floor_char_boundary(MAX_MESSAGE_BYTES);
+            detail.message = format!("{}...", &detail.message[..length]);
+        }
         Self { status, detail }
     }
 

@@ -23,6 +23,21 @@ fn format_submission(count: usize) -> String {
     serde_json::json!({"transactions": vec!["00"; count]}).to_string()
 }
 
+/// No budget covers an error, which its connection keeps until the client has read it.
+#[tokio::test]
+async fn error_quotes_only_the_start_of_a_large_request() {
+    let (devnet, text) = (Devnet::start(""), "\u{7f}é".repeat(600_000));
+    for body in [
+        format!(r#"{{"transactions": "{text}"}}"#),
+        format!(r#"{{"{text}": []}}"#),
+    ] {
+        let (status, response) = send_request(&devnet, "POST /v1/transactions", &body).await;
+        let message = response["error"]["message"].as_str().unwrap();
+        assert!(message.len() < 8 << 10, "{} bytes", message.len());
+        assert!(status == 400 && message.starts_with("expected {"));
+    }
+}
+
 #[tokio::test]
 async fn bad_requests_get_errors_that_name_the_cause() {
     let devnet = Devnet::start("");
