@@ -13,10 +13,18 @@ K46, a spare that is selected whatever its zone, was already fixed by `894c6986`
 
 **Rejected.** Keeping the record at the old revision until the shards have the new one: the first election after a recovery must raise it at once, and the copy could not begin. Following `moves`: a successor may be in another zone.
 
-**A regression.** A coordinator knows no revision from before its start. After its restart, one shard that had missed any revision thus prevented every promotion, and a model-run test of the fix stopped commits with two healthy replicas.
-A replica now skips the wait if none leaves and it is the target's third or fifth voter, which does not raise the majority. `demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision` shows it.
+**Two regressions.** A coordinator knows no revision from before its start. After its restart, one shard that had missed any revision thus prevented every promotion, and model-run tests of the core stopped commits with
+two healthy replicas of three, and later with three of four.
 
-**Wrong guess.** At first it sufficed that the present voters were a majority of the target. An increase from three to five then left a stale shard exactly a majority, and one loss stopped commits.
-`replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses` shows that.
+| attempt | result |
+|---|---|
+| Skip the wait if the present voters are a majority of the target. | An increase from three to five left a stale shard exactly a majority, and one loss stopped commits. |
+| Skip it for the third or fifth voter. | Four replicas kept the regression. Both attempts reasoned about when the guess was harmless, and left the guess. |
+| **Ask the shard.** | Its status already listed the voters whose address it lacks, and now lists the learners too. A status that is later than the learner's first listing, and omits it, shows that the shard has the address. No message changed. |
 
-**Cost.** Such a promotion waits up to 100 ms for the shards' statuses, and for a shard that lacks the change until it has it.
+A shard of `71430b70` lists no learner, so it delays no promotion, as in that release.
+
+**Tests.** `demoted_replica_of_four_votes_again_after_a_restart_although_a_shard_lacks_a_revision`, its twin with three, `replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses`,
+`new_replica_waits_for_the_shards_after_a_restart_of_the_leader` and `learner_without_an_address_is_reported`.
+
+**Cost.** Such a promotion waits up to 100 ms for the shards' statuses, and for a shard that lacks the replica's address until it has it.

@@ -277,14 +277,11 @@ impl Coordinator {
         // Only the promotion of a learner depends on the shards, and selecting them takes time.
         let has_learner =
             (self.replicas.iter_partitions()).any(|it| !it.record().learners.is_empty());
-        let shard_revision = has_learner.then(|| {
-            let shards = self.select_shards().shards.into_iter();
-            shards
-                .map(|it| self.health.get_config_revision(it))
-                .fold(u64::MAX, Ord::min)
-        });
+        let shards = has_learner.then(|| self.select_shards().shards);
+        let shard_statuses = (shards.into_iter().flatten()).map(|it| self.health.get_status(it));
         let context = &MembershipContext {
-            shard_revision: shard_revision.unwrap_or_default(),
+            attempts_revision: self.pipeline.get_live_attempts().revision,
+            shard_statuses: shard_statuses.collect(),
             is_adopting: !self.election.is_active(),
             next_sequence: self.heartbeats.get_next_sequence(),
             now: self.now,

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kiroa_protocol::{Timestamp, VotingStatus};
+use kiroa_protocol::{ShardStatus, Timestamp, VotingStatus};
 use kiroa_types::{MembershipRecord, NodeId, VoterSet};
 
 use self::empty_voters::EmptyVoters;
@@ -31,8 +31,10 @@ pub(crate) struct MembershipContext<'a> {
     pub(crate) oldest_attempt_at: Option<Timestamp>,
     /// The revision of this coordinator's `cluster.toml`.
     pub(crate) config_revision: u64,
-    /// The lowest revision of `cluster.toml` among the shards that get work.
-    pub(crate) shard_revision: u64,
+    /// The revision of the live attempts as last published.
+    pub(crate) attempts_revision: u64,
+    /// The latest status of each shard that gets work.
+    pub(crate) shard_statuses: Vec<Option<&'a ShardStatus>>,
     pub(crate) admissions: &'a Admissions,
     pub(crate) is_leader_stopping: bool,
 }
@@ -121,8 +123,9 @@ pub(crate) struct Reconciler {
     /// For each silent replica, the silence that was measured before its `observed_since`. It counts
     /// towards its replacement, which interruptions of the majority could otherwise postpone for ever.
     earlier_silence: BTreeMap<NodeId, Duration>,
-    /// For each learner that shards send outputs to, the time since which they do.
-    recipient_since: BTreeMap<NodeId, Timestamp>,
+    /// For each learner that shards send outputs to, the time since which they do, and the revision
+    /// of the live attempts at that time.
+    recipient_since: BTreeMap<NodeId, (Timestamp, u64)>,
     /// Recent samples of the committed height, oldest first.
     committed_heights: VecDeque<(Timestamp, u64)>,
 }
@@ -176,9 +179,10 @@ impl Reconciler {
         let now = context.now;
         let is_connected = partition.has_majority(|it| it.get_recent_status(now).is_some());
         let recipients = partition.list_output_recipients(now).learners;
+        let start = (now, context.attempts_revision);
         for replica in partition.replicas() {
             match recipients.contains(&replica.index()) {
-                true => drop(self.recipient_since.entry(replica.node()).or_insert(now)),
+                true => drop(self.recipient_since.entry(replica.node()).or_insert(start)),
                 false => drop(self.recipient_since.remove(&replica.node())),
             }
             self.observed_since.entry(replica.node()).or_insert(now);
@@ -336,20 +340,8 @@ impl Reconciler {
         let Some(status) = status.filter(|_| can_answer_election(replica, context.now)) else {
             return rate_absence(false);
         };
-        // A shard without its address could neither read from it nor send it outputs. That cannot stop
-        // commits if it replaces no voter, and completes the target without raising the size of a majority.
-        let (record, target) = (partition.record(), partition.target());
-        let voter_count = (target.set.voters.iter())
-            .filter(|&&it| record.is_voter(it))
-            .count();
-        let is_redundant = target.leaving.is_empty()
-            && voter_count + 1 == target.set.voters.len()
-            && voter_count > 0
-            && voter_count.is_multiple_of(2);
-        if !record.is_voter(index)
-            && !is_redundant
-            && !replica.is_in_revision(context.shard_revision)
-        {
+        // A shard without its address could neither read from it nor send it outputs.
+        if !partition.record().is_voter(index) && !self.is_known_to_shards(replica, context) {
             return Readiness::Unavailable;
         }
         if replica
@@ -366,11 +358,26 @@ impl Reconciler {
             Duration::from_nanos(status.heartbeat.sequence).saturating_sub(TIMING.max_voter_lag);
         // A learner gets an earlier attempt's block only after its commit, which must not need it.
         let lacks_outputs = (self.recipient_since.get(&replica.node()))
-            .is_some_and(|&since| context.oldest_attempt_at.is_some_and(|time| time <= since));
+            .is_some_and(|&(since, _)| context.oldest_attempt_at.is_some_and(|time| time <= since));
         match get_durable_height(status) >= self.get_committed_height(time) && !lacks_outputs {
             true => Readiness::CaughtUp,
             false => Readiness::Verified,
         }
+    }
+
+    /// Returns whether every shard with work has the address of `learner`. The revisions do not show
+    /// that for a replica from before this process's start, but a shard reports the recipients that
+    /// it lacks.
+    fn is_known_to_shards(&self, learner: &Replica, context: &MembershipContext<'_>) -> bool {
+        let node = learner.node();
+        let is_reached = |status: &ShardStatus| {
+            (self.recipient_since.get(&node)).is_some_and(|&(_, since)| status.revision > since)
+                && !status.unreachable.contains(&node)
+        };
+        context.shard_statuses.iter().all(|&status| {
+            learner.is_in_revision(status.map_or(0, |it| it.config_revision))
+                || status.is_some_and(is_reached)
+        })
     }
 
     /// Returns for how long a majority has shown progress while `replica` has not.

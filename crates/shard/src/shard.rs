@@ -525,16 +525,14 @@ impl Shard {
             .max()
     }
 
-    /// Lists the members without a path, and the voters that this shard's `cluster.toml` lacks.
+    /// Lists the members without a path, and the replicas that this shard's `cluster.toml` lacks.
     fn list_unreachable_nodes(&self) -> Vec<NodeId> {
         let mut nodes = Vec::from_iter(self.environment.unreachable.iter().copied());
         nodes.retain(|&node| self.members.contains(node));
         for (partition, replicas) in (0..).zip(self.environment.partitions.iter()) {
-            let voters = replicas
-                .voters
-                .iter()
-                .map(|&replica| NodeId::State { partition, replica });
-            nodes.extend(voters.filter(|&node| !self.members.contains(node)));
+            let recipients =
+                (replicas.iter_replicas()).map(|replica| NodeId::State { partition, replica });
+            nodes.extend(recipients.filter(|&node| !self.members.contains(node)));
         }
         nodes
     }

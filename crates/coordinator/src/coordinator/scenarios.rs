@@ -51,6 +51,8 @@ struct Fixture {
     output_recipients: PartitionReplicas,
     /// The revision that the shard reports. Without one, it sends no status.
     shard_revision: Option<u64>,
+    /// The members of revision 0.
+    first_members: ClusterMembers,
     start_count: u64,
 }
 
@@ -98,6 +100,7 @@ impl Fixture {
             )],
             output_recipients: PartitionReplicas::default(),
             shard_revision: None,
+            first_members: ClusterMembers::new(topology),
             start_count: 0,
         };
         fixture.start_replicas(replicas);
@@ -236,12 +239,19 @@ impl Fixture {
                 is_status_requested,
             } => {
                 self.output_recipients = partitions[0].clone();
+                let unknown_replicas = (0..).zip(&partitions).flat_map(|(partition, replicas)| {
+                    (replicas.iter_replicas())
+                        .map(move |replica| NodeId::State { partition, replica })
+                });
+                let unknown_replicas = unknown_replicas.filter(|&it| {
+                    self.shard_revision == Some(0) && !self.first_members.contains(it)
+                });
                 Some(Message::ShardStatus(ShardStatus {
                     epoch: live_attempts.epoch,
                     revision: live_attempts.revision,
                     config_revision: self.shard_revision.filter(|_| is_status_requested)?,
                     build: Build::default(),
-                    unreachable: Vec::new(),
+                    unreachable: unknown_replicas.collect(),
                     shard_id_count: None,
                     transfer_age: None,
                     slices: Vec::new(),

@@ -180,6 +180,20 @@ fn request_status(cluster: &mut Cluster) -> ShardStatus {
 }
 
 #[test]
+fn learner_without_an_address_is_reported() {
+    let mut cluster = start_reading(0, &[]);
+    cluster.queue_live_attempts(true);
+    for packet in &mut cluster.packets {
+        if let Message::ShardHeartbeat { partitions, .. } = &mut packet.message {
+            partitions[0].learners = vec![3];
+        }
+    }
+    cluster.run_shards();
+    let status = take_statuses(&mut cluster).pop().unwrap();
+    assert_eq!(status.unreachable, [get_replica(3)]);
+}
+
+#[test]
 fn unreachable_replica_is_reported_and_bypassed() {
     let mut cluster = start_reading(0, &[get_replica(0)]);
     cluster.advance_time(300);

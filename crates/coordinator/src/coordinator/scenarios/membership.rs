@@ -588,6 +588,35 @@ fn demoted_replica_votes_again_after_a_restart_although_a_shard_lacks_a_revision
 }
 
 #[test]
+fn demoted_replica_of_four_votes_again_after_a_restart_although_a_shard_lacks_a_revision() {
+    let mut fixture = start_leader("vvvv");
+    fixture.set_target(&[0, 1, 2, 3]);
+    fixture.shard_revision = Some(0);
+    fixture.disconnected.insert(0);
+    fixture.run_milliseconds(2200);
+    assert_eq!(fixture.list_voters(), [1, 2, 3]);
+    fixture.restart_coordinator();
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.list_voters(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn new_replica_waits_for_the_shards_after_a_restart_of_the_leader() {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".e");
+    fixture.set_target(&[1]);
+    fixture.shard_revision = Some(0);
+    fixture.run_milliseconds(1000);
+    fixture.restart_coordinator();
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.get_standing(1), Some(Standing::Learner));
+    fixture.shard_revision = Some(1);
+    fixture.run_milliseconds(300);
+    assert_eq!(fixture.list_voters(), [1]);
+}
+
+#[test]
 fn decrease_of_the_tolerance_waits_for_the_min_tolerance_of_a_leaving_voter_that_must_stay() {
     let mut fixture = start_leader("vvv");
     fixture.disconnected.insert(0);
