@@ -5,9 +5,9 @@ use std::sync::Arc;
 use kiroa_planner::{Fingerprinter, KEY_DIGEST_PROTOCOL_VERSION};
 use kiroa_protocol::{
     Assignment, BlockRun, ChainForecast, JobClass, LiveAttempt, LiveAttempts, Metrics, Outbox,
-    SERIAL_SLICE, SliceFailure,
+    SERIAL_SLICE, SliceFailure, SlicePlacement,
 };
-use kiroa_types::{BlockError, Hash, ParsedRun, Partitioning, Runtime};
+use kiroa_types::{BlockError, Hash, ParsedRun, Partitioning, Run, Runtime, encode_batch};
 
 use crate::{
     BatchTooLarge, Shard, ShardCompletion, ShardOptions, SliceContext,
@@ -66,6 +66,17 @@ fn is_consistent(assignment: &Assignment, live: &LiveAttempt) -> bool {
             backup.slice < live.slice_count
                 || (backup.slice == SERIAL_SLICE && live.chain_id.is_some())
         })
+}
+
+/// Returns the batch without transactions if `placement` names it. Successive blocks can share that
+/// batch, and the commit of the first frees the stored copy.
+fn create_empty_batch(placement: &SlicePlacement) -> Option<Arc<Verification>> {
+    if placement.transaction_count > 0 {
+        return None;
+    }
+    let batch = encode_batch(&[] as &[&[u8]]);
+    let run = Run::from_batch(batch.into()).ok()?.parse().ok()?;
+    (run.descriptor().digest() == placement.run_digest).then(|| Verification::new(&run, 1))
 }
 
 impl Intake {
@@ -161,8 +172,9 @@ impl Intake {
         attempt.exchange.install_assignment(assignment, scope);
         for (slice, placement) in slices {
             let digest = placement.run_digest;
-            let run =
-                (self.store.find_run(&digest)).filter(|run| run.matches_placement(&placement));
+            let run = (self.store.find_run(&digest))
+                .or_else(|| create_empty_batch(&placement))
+                .filter(|run| run.matches_placement(&placement));
             if run.is_none() && !are_runs_awaited {
                 scope.report_failure(slice, SliceFailure::RunMissing);
                 continue;

@@ -140,10 +140,8 @@ fn stalled_slices_of_one_shard_get_their_backups_together_without_credit() {
     });
 }
 
-/// A known issue; see docs/known-issues.md. Seed 57007670 at `7ea1eb7c`: small blocks have equal
-/// batches, because some are empty.
+/// Seed 57007670 at `7ea1eb7c`: small blocks have equal batches, because some are empty.
 #[test]
-#[should_panic(expected = "backups without a fault")]
 fn equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup() {
     let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(2000), Vec::new());
     if let Workload::Generated(traffic) = &mut scenario.workload {
