@@ -6,11 +6,11 @@ Most of these seeds take another course at `bfc8cd1e`, so the rates below are th
 | seed | symptom | cause in | state |
 |---|---|---|---|
 | 57005721 | not recovered 30 s after healing | the coordinator | fixed |
-| 57007670 | a block misses 300 ms without a fault | the shard | open |
+| 57007670 | a block misses 300 ms without a fault | the shard | [fixed](commit-frees-the-empty-batch.md) |
 | 56000490 | no block for 30 s on slow disks | the trie | fixed |
 | 57012217 | no block for 30 s | the drawn scenario | corrected |
 | 56000263 | a replica stops | the checker | corrected |
-| 57008595 | no block for 30 s on slow links | the links | open |
+| 57008595 | no block for 30 s on slow links | the links | [fixed](copies-fill-a-slow-bulk-link.md) |
 | 57001305 | a block misses 300 ms | the links | open |
 
 ## 57005721: each backup without credit doubled the wait for the next
@@ -26,7 +26,7 @@ Dropping the programs on a link does not reach the case, because the shard then 
 
 **Cost.** Without credit, a stalled block can repeat all its stalled slices at once.
 
-## 57007670: a commit freed a batch that was also preloaded for a later block (open)
+## 57007670: a commit freed a batch that was also preloaded for a later block
 
 A shard stores a run once for each digest. Equal batches, here empty ones, were preloaded for several blocks, and the first commit freed the only copy.
 Each later block waited for one or two polls, and a burst added those waits up.
@@ -35,7 +35,7 @@ Each later block waited for one or two polls, and a burst added those waits up.
 But a shard cannot tell a second block from a repeated call, whose batch then stayed until its eviction. `preloaded_batch_is_verified_once_ahead_of_its_block_and_freed_with_it`
 forbids that, so the change was withdrawn. The uploads would need an identifier, or the shard could keep the empty batch for good.
 
-**Test.** `equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup` is expected to fail. It has 83 backups, and had none with that change.
+**Test.** `equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup` had 83 backups, and none with that change. A shard now [builds the empty batch](commit-frees-the-empty-batch.md).
 
 ## 56000490: a restored version read a bucket for each top node
 
@@ -67,15 +67,11 @@ With the new file it stopped and asked the operator to move its data directory a
 
 **Test.** `voter_that_is_wiped_with_an_outdated_configuration_stops_and_rejoins`.
 
-## 57008595: heartbeats fill the bulk links of the shards (open)
+## 57008595: repetitions filled the bulk links of the shards
 
-The bulk links carry 24 kbit/s, and the seed draws a `max_control_bytes` of 300, so heartbeats with several attempts are bulk messages. They belong to no block and leave first.
-In one run, the leader offered one link 176 kB of heartbeats and 56 kB of runs in 29 s, in which it carries 87 kB. The scenario fails in 48 of 200 runs.
-The cause is that of [the links of 200 kbit/s](lowest-block-waits-behind-sent-bytes.md): heartbeats would have to list only changes, or take a bounded share of a link. Neither was built.
+The bulk links carry 24 kbit/s, and the scenario failed in 48 of 200 runs. [Copies of heartbeats and lost hedges](copies-fill-a-slow-bulk-link.md) took most of that rate.
 
 **Wrong guess.** That the padded probes of the direct route filled the link. Without them 25 of 100 runs failed, with three ways to pace them 22 or 23, and with no change 23.
-
-**Test.** `lowest_block_commits_while_large_heartbeats_saturate_the_links_of_the_shards` is expected to fail, and bounds the wait at 90 s.
 
 ## 57001305: a new leader kept a slow relay (open)
 
@@ -92,5 +88,5 @@ The ranges 58008000..58010000 and 58024000..58026000 did not end within 480 s, t
 | seed | symptom | state |
 |---|---|---|
 | 58007796 | P3: a recovery starts at height 43, although 45 has committed | the checker was [corrected](recovery-beside-absent-children.md) |
-| 58005346, 58037231 | no block for 30 s with bulk links of 24 kbit/s | open; the fault is that of 57008595, and the traces were not read |
-| 58049940 | a block misses 300 ms while a coordinator has 2 Mbit/s | open; the trace was not read |
+| 58005346, 58037231 | no block for 30 s with bulk links of 24 kbit/s | [fixed](copies-fill-a-slow-bulk-link.md) |
+| 58049940 | a block misses 300 ms while a coordinator has 2 Mbit/s | open: [K59](k58-k60-cadence-cases.md) |

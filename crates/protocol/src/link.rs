@@ -11,7 +11,7 @@
 //! 3. A relayed channel probes its direct route, and returns when that is on time.
 //! 4. A node that often receives overtaken frames or packets does not wait for a timeout. It sends
 //!    each small message on both connections, and a probe right behind bulk data. A message for
-//!    which no block waits has no copy.
+//!    which no block waits has no copy, and copies take a small share of a slow bulk connection.
 //! 5. Bulk messages leave by the height of their block, and queries after them. On a slow link few bytes are in flight,
 //!    and the messages that wait are dropped if they are obsolete, repeated, or optional and old.
 //!
@@ -326,7 +326,11 @@ impl Link {
         let is_urgent = frame.connection == Connection::Control
             && frame.sequence.is_some()
             && frame.message.as_ref().is_some_and(Message::is_urgent);
-        if is_urgent && route == Route::Direct && context.is_hedging() {
+        if is_urgent
+            && route == Route::Direct
+            && context.is_hedging()
+            && self.sender.admit_copy(context.now, &frame)
+        {
             // The copy has the same sequence, so the acknowledgement of either frame counts.
             self.pending_copy = Some(Frame {
                 connection: Connection::Bulk,

@@ -14,7 +14,7 @@ use super::{
     LinkCounters, Route,
     congestion::{CongestionWindow, MAX_QUEUE_DELAY},
     priority::Priority,
-    queue::{MAX_PENDING_BYTES, MessageQueue, Payload},
+    queue::{MAX_PENDING_BYTES, MessageQueue, Payload, count_message_bytes},
 };
 use crate::{Connection, Frame, LiveAttempts, Message, Timestamp, backlog::Backlog};
 
@@ -28,6 +28,8 @@ const MAX_EMPTY_TRANSMISSIONS: usize = 64;
 const MAX_OPTIONAL_AGE: Duration = MAX_QUEUE_DELAY.saturating_mul(2);
 /// A probe has about 20 bytes, so this keeps those of one route to 2% of a link.
 const LINK_BYTES_PER_PROBE: usize = 1 << 10;
+/// Keeps the copies of control frames to 3% of a link.
+const LINK_BYTES_PER_COPY_BYTE: usize = 32;
 /// The slowest transfer rate at which a frame is on time: 25 MB/s.
 const NANOSECONDS_PER_BYTE: u64 = 40;
 
@@ -87,6 +89,8 @@ pub(super) struct Channel {
     payload_count: usize,
     payload_bytes: usize,
     congestion_window: CongestionWindow,
+    /// From this time on, the earlier copies of control frames are within their share of the link.
+    next_copy_at: Timestamp,
     frames: VecDeque<(Route, Frame)>,
 }
 
@@ -102,6 +106,7 @@ impl Channel {
             payload_count: 0,
             payload_bytes: 0,
             congestion_window: CongestionWindow::default(),
+            next_copy_at: Timestamp::ZERO,
             frames: VecDeque::new(),
         }
     }
@@ -120,6 +125,11 @@ impl Channel {
 
     pub(super) fn count_pending_bytes(&self) -> usize {
         self.queue.byte_count() + self.payload_bytes
+    }
+
+    /// Returns the size of the congestion window.
+    pub(super) fn get_window_bytes(&self) -> usize {
+        self.congestion_window.byte_count()
     }
 
     /// Returns the size of the largest message that is queued or has an unacknowledged fragment.
@@ -167,6 +177,22 @@ impl Channel {
     /// Returns the least interval between probes, which keeps them to a small share of a slow link.
     pub(super) fn compute_min_probe_interval(&self) -> Duration {
         (self.congestion_window).estimate_transfer_time(LINK_BYTES_PER_PROBE)
+    }
+
+    /// Returns whether a copy of the control `frame` may use this channel's connection, and counts it.
+    /// No window holds a copy back, so copies could otherwise take the whole rate from the payloads.
+    pub(super) fn admit_copy(&mut self, now: Timestamp, frame: &Frame) -> bool {
+        // A link that has delivered nothing since it became slow has no measured rate.
+        let is_queued = (self.iter_payloads().next())
+            .is_some_and(|(oldest, _)| now > oldest.sent_at + MAX_QUEUE_DELAY);
+        if is_queued || now < self.next_copy_at {
+            return false;
+        }
+        let byte_count = frame.message.as_ref().map_or(0, count_message_bytes);
+        let interval =
+            (self.congestion_window).estimate_transfer_time(byte_count * LINK_BYTES_PER_COPY_BYTE);
+        self.next_copy_at = self.next_copy_at.max(now.saturating_sub(MAX_QUEUE_DELAY)) + interval;
+        true
     }
 
     /// Returns whether a frame before `sequence` is unacknowledged on the current route.

@@ -40,6 +40,10 @@ impl Default for CongestionWindow {
 }
 
 impl CongestionWindow {
+    pub(super) fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Returns whether a further payload must wait behind `in_flight_bytes`. An idle link has room.
     pub(super) fn is_full(&self, in_flight_bytes: usize) -> bool {
         in_flight_bytes > self.byte_count

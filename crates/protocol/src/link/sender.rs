@@ -180,6 +180,11 @@ impl Sender {
         self.get_flow_mut(connection).channel.poll_frame()
     }
 
+    /// Returns whether the bulk connection has room for a copy of the control `frame`, and counts it.
+    pub(super) fn admit_copy(&mut self, now: Timestamp, frame: &Frame) -> bool {
+        self.get_flow_mut(Bulk).channel.admit_copy(now, frame)
+    }
+
     pub(super) fn send_message(
         &mut self,
         now: Timestamp,

@@ -119,8 +119,10 @@ pub(super) struct HedgeBudget {
 }
 
 impl HedgeBudget {
-    pub(super) fn has_credit(&self) -> bool {
-        self.debt_bytes < MAX_HEDGE_DEBT_BYTES
+    /// A slow link needs many seconds for [`MAX_HEDGE_DEBT_BYTES`], so the `window_bytes` of its
+    /// channel also bound the debt.
+    pub(super) fn has_credit(&self, window_bytes: usize) -> bool {
+        self.debt_bytes < MAX_HEDGE_DEBT_BYTES && self.debt_bytes <= window_bytes
     }
 
     pub(super) fn record_hedge(&mut self, byte_count: usize) {

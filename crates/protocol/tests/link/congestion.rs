@@ -103,6 +103,38 @@ fn queries_use_only_the_spare_rate_of_a_link() {
     assert_eq!(count_arrivals(&network, &create_query(200)), 1);
 }
 
+/// Has node 0 send small messages at over twice the rate of the bulk connection, with copies, for 3 s.
+fn send_hedged_messages(network: &mut Network) {
+    (0..3).for_each(|_| network.endpoints[0].handle_packet_loss(network.now));
+    for _ in 0..3000 {
+        network.send_message(vec![0; 3000].into());
+        run_for(network, Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn copies_of_small_messages_take_a_small_share_of_a_slow_bulk_connection() {
+    let mut network = create_loaded_link((10..110).map(create_run));
+    run_for(&mut network, Duration::from_secs(2));
+    assert_eq!(network.get_sender_metric("link_pending_bytes"), 0);
+    send_hedged_messages(&mut network);
+    // The connection carries 1,250 such messages in that time.
+    let copy_count = network.get_sender_metric("link_copies");
+    assert!((1..100).contains(&copy_count), "{copy_count} copies");
+}
+
+#[test]
+fn copies_of_small_messages_stop_while_a_payload_is_queued_on_an_unmeasured_link() {
+    let mut network = create_loaded_link(std::iter::empty());
+    send_hedged_messages(&mut network);
+    let initial_count = network.get_sender_metric("link_copies");
+    assert_eq!(initial_count, 3000);
+    send_message(&mut network, create_run(1));
+    send_hedged_messages(&mut network);
+    let copy_count = network.get_sender_metric("link_copies") - initial_count;
+    assert!(copy_count < 600, "{copy_count} copies");
+}
+
 /// Sends a small message every 50 ms for `duration`. `get_delay` has the time since the start.
 fn send_small_messages(
     network: &mut Network,

@@ -8,7 +8,7 @@ use kiroa_simulator::{
     TrafficProfile, Workload, run_scenario,
 };
 
-use crate::support::{assert_no_known_delay, assert_run_passes, build_topology, millis};
+use crate::support::{assert_run_passes, build_topology, millis};
 
 /// The cluster starts, and the window adapts, before the blocks are counted.
 const WARM_UP_TIME: Duration = millis(6000);
@@ -241,11 +241,10 @@ fn lowest_block_commits_while_resubmitted_runs_saturate_the_links_of_the_shards(
     assert!(slow_seeds.len() <= 2, "{slow_seeds:?}");
 }
 
-/// A known issue; see docs/known-issues.md. Seed 57008595 at `7ea1eb7c`: heartbeats that exceed
-/// `max_control_bytes` precede the runs on the bulk links, and alone exceed their rate.
+/// Seed 57008595 at `7ea1eb7c`. Each shard is the relay to the other, so a hedge of a run takes the rate
+/// of two links and always loses.
 #[test]
-#[should_panic(expected = "within the known bound: progress")]
-fn lowest_block_commits_while_large_heartbeats_saturate_the_links_of_the_shards() {
+fn lowest_block_commits_although_every_relay_is_as_slow_as_the_links_of_the_shards() {
     let mut scenario = build_resubmitting_scenario(NodeSet::Shards, limit_bulk_rate(24_000));
     scenario.topology.shard_count = 2;
     if let Workload::Generated(traffic) = &mut scenario.workload {
@@ -260,7 +259,16 @@ fn lowest_block_commits_while_large_heartbeats_saturate_the_links_of_the_shards(
     ) = (0.3, 0.5);
     client.replacement_probability = 0.6;
     scenario.phases[1].required_block_count = 10;
-    assert_no_known_delay(scenario, 0..80, millis(90_000));
+    // A known issue; see docs/known-issues.md. About one seed in 20 has 20 s without a commit.
+    let slow_seeds = Vec::from_iter((0..80).filter(|&seed| {
+        (scenario.seed, scenario.progress_timeout) = (seed, millis(20_000));
+        run_scenario(&scenario).violation.is_some()
+    }));
+    assert!(slow_seeds.len() <= 12, "{slow_seeds:?}");
+    for seed in slow_seeds {
+        (scenario.seed, scenario.progress_timeout) = (seed, millis(90_000));
+        assert_run_passes(&scenario);
+    }
 }
 
 /// The keys of replaced blocks keep arriving, and alone exceed the links' rate.

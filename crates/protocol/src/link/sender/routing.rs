@@ -201,8 +201,9 @@ impl Sender {
 
     /// A route that answers nothing, while another does, justifies a hedge without credit.
     pub(super) fn may_hedge(&self, now: Timestamp, context: &LinkContext) -> bool {
+        let window_bytes = self.get_flow(Bulk).channel.get_window_bytes();
         now >= self.next_hedge_at
-            && (self.hedge_budget.has_credit() || self.is_bulk_route_dead(now, context))
+            && (self.hedge_budget.has_credit(window_bytes) || self.is_bulk_route_dead(now, context))
     }
 
     /// The bulk channel tests the direct route only when the control channel has returned to it.
