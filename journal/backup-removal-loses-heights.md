@@ -8,6 +8,8 @@
 - **Fix.** A check no longer changes an object. `head` records the excluded write sets and bases. The writer, the metrics and `restore --list` treat them as missing.
   A restore uses them after everything else, and verifies its result as always. A base counts for the heights around its highest one, where it is checked.
   A failed base is still moved to `damaged/` if the log ends at its height, because its successor needs its name.
+  `failed_base_at_the_end_of_the_log_restores_earlier_heights_until_it_has_a_successor` is the expected failure. It needs a wrong record with right checksums, and no other base.
+  Waiting for the next block would leave the latest height of an idle chain without a base, and naming the successor after a lower height would break the order on which resuming and expiry rely.
 - **A second fault.** A replay back from a base marked the write sets between its segments as checked, without applying them to the lower segments. With no later block, nothing did. It now begins at the highest height.
 
 | option | verdict |

@@ -1,7 +1,6 @@
 //! Checking that the stored objects of a base and the log have the state root of a height, as a restore does, but without files.
 
 use std::{
-    cell::Cell,
     collections::{BTreeSet, HashMap},
     num::NonZeroU64,
     sync::{
@@ -55,29 +54,31 @@ impl Task {
     fn check_root(&self) -> Result<u64> {
         let height = self.height;
         let header = self.read_header(height)?.header;
-        let (store, base) = (&self.store, &self.base);
+        let (store, log_store) = (&self.store.open_reader(), self.store.open_reader());
+        let (base, counters) = (
+            &self.base,
+            [store, &log_store].map(|it| it.received_bytes.clone()),
+        );
+        let count_bytes = || counters.iter().map(|it| it.load(Relaxed)).sum::<u64>();
         let mut cursor = SegmentCursor::new(Supplier::Base { store, base });
-        let mut log = LogReader::with_read_ahead(store.open_reader(), self.log.clone());
-        let (start, byte_count, mut roots) = (Instant::now(), Cell::new(0), Vec::new());
-        let limit_rate = |new_bytes: usize| {
-            byte_count.update(|it| it + new_bytes as u64);
-            let seconds = byte_count.get() as f64 / self.max_rate.get() as f64;
+        let mut log = LogReader::with_read_ahead(log_store, self.log.clone());
+        let (start, mut roots) = (Instant::now(), Vec::new());
+        let limit_rate = || {
+            let seconds = count_bytes() as f64 / self.max_rate.get() as f64;
             thread::sleep(Duration::from_secs_f64(seconds).saturating_sub(start.elapsed()));
         };
         for key_byte in 0..=u8::MAX {
             if self.is_cancelled.load(Relaxed) {
                 return Err(BackupError::NotCovered("the check is cancelled".to_owned()));
             }
-            let segments = cursor.iter_segments(key_byte).inspect(|segment| {
-                limit_rate(segment.as_ref().map_or(0, |it| it.records.len()));
-            });
+            let segments = cursor.iter_segments(key_byte).inspect(|_| limit_rate());
             let (mut write_sets, mut cached_bytes) = (HashMap::<u64, Bytes>::new(), 0);
             let read_write_set = |height| {
                 if let Some(write_set) = write_sets.get(&height) {
                     return Ok(write_set.clone());
                 }
                 let write_set = log.read_write_set(key_byte, height)?;
-                limit_rate(write_set.len() - kiroa_trie::EMPTY_WRITE_SET.len());
+                limit_rate();
                 cached_bytes += write_set.len();
                 if cached_bytes <= CACHED_LOG_BYTES {
                     write_sets.insert(height, write_set.clone());
@@ -93,7 +94,7 @@ impl Task {
             )?);
         }
         match kiroa_trie::fold_roots(&roots) == Ok(header.state_root) {
-            true => Ok(byte_count.get()),
+            true => Ok(count_bytes()),
             false => Err(BackupError::Invalid(format!(
                 "the records of the base of height {} do not have their root at height {height}",
                 base.height

@@ -59,6 +59,9 @@ pub enum BackupError {
     /// Another process writes to the location.
     #[error("another `kiroa backup` is writing to {0}; each process needs a location of its own")]
     Locked(Location),
+    /// The lease of a bucket is no longer that of this process. Its owner may have ended.
+    #[error("the lock of {0} was removed or replaced")]
+    LostLease(Location),
     /// A source does not have the requested state.
     #[error("{0}")]
     NotCovered(String),

@@ -29,12 +29,8 @@ pub(crate) trait LocationLock: Send + Sync {
     /// Fails unless this process holds the location.
     fn verify_ownership(&self) -> Result<()>;
 
-    /// Locks the location again if its lock has disappeared.
+    /// Locks the location again if its lock has disappeared or expires.
     fn restore_ownership(&mut self) -> Result<()>;
-}
-
-fn report_lost_lock(location: &Location) -> BackupError {
-    wrap_cause("write to", location)("its lock is gone, so it was emptied, moved or unmounted")
 }
 
 /// A lock of the kernel on a file in a directory.
@@ -75,7 +71,9 @@ impl LocationLock for FileLock {
         let path = self.directory.join(LOCK_NAME);
         match [self.file.metadata(), fs::metadata(path)] {
             [Ok(own), Ok(found)] if (own.dev(), own.ino()) == (found.dev(), found.ino()) => Ok(()),
-            _ => Err(report_lost_lock(&self.location)),
+            _ => Err(wrap_cause("write to", &self.location)(
+                "its lock is gone, so it was emptied, moved or unmounted",
+            )),
         }
     }
 
@@ -127,15 +125,21 @@ impl LeaseObject {
         }
     }
 
-    /// Takes the lease unless its owner renews it. It compares no clocks of different hosts.
+    /// Takes the lease unless its owner renews it twice, since the server may apply the last renewal of
+    /// a killed process late. It compares no clocks of different hosts.
     async fn try_acquire(&self) -> object_store::Result<bool> {
-        let (first_content, start) = (self.read_content().await?, time::Instant::now());
-        let mut content = first_content.clone();
-        while !content.is_empty() && start.elapsed() < LEASE_DURATION {
+        let (mut content, mut changed_at) = (self.read_content().await?, time::Instant::now());
+        let mut is_renewed = false;
+        // A renewal of this process may still have been in progress.
+        let is_foreign = |content: &[u8]| !content.is_empty() && !self.is_own(content);
+        while is_foreign(&content) && changed_at.elapsed() < LEASE_DURATION {
             time::sleep(RENEWAL_INTERVAL / 4).await;
-            content = self.read_content().await?;
-            if !content.is_empty() && content != first_content {
-                return Ok(false);
+            let previous_content = std::mem::replace(&mut content, self.read_content().await?);
+            if is_foreign(&content) && content != previous_content {
+                if is_renewed {
+                    return Ok(false);
+                }
+                (is_renewed, changed_at) = (true, time::Instant::now());
             }
         }
         self.write_content(self.owner.clone()).await?;
@@ -160,7 +164,7 @@ impl LeaseObject {
 }
 
 /// A lease on a prefix of a bucket. Not every server has conditional writes, so of two processes that
-/// take it at once, the one that wrote first ends at its next check.
+/// take it at once, the one that wrote first fails its next check, and ends once the other renews the lease.
 pub(crate) struct Lease {
     location: Location,
     runtime: Handle,
@@ -198,14 +202,10 @@ impl Lease {
         }
     }
 
-    /// Returns whether this process has the lease, and fails if another one has it.
     fn is_held(&self) -> Result<bool> {
         let content = self.runtime.block_on(self.object.read_content());
-        match content.map_err(wrap_cause("read the lock of", &self.location))? {
-            content if content.is_empty() => Ok(false),
-            content if self.object.is_own(&content) => Ok(true),
-            _ => Err(BackupError::Locked(self.location.clone())),
-        }
+        let content = content.map_err(wrap_cause("read the lock of", &self.location))?;
+        Ok(self.object.is_own(&content))
     }
 }
 
@@ -213,7 +213,7 @@ impl LocationLock for Lease {
     fn verify_ownership(&self) -> Result<()> {
         match self.is_held()? {
             true => Ok(()),
-            false => Err(report_lost_lock(&self.location)),
+            false => Err(BackupError::LostLease(self.location.clone())),
         }
     }
 
@@ -264,6 +264,39 @@ mod tests {
         let start = time::Instant::now();
         assert!(first.try_acquire().await.unwrap());
         assert_eq!(start.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_renewal_of_a_killed_owner_only_postpones_the_expiry() {
+        let objects: Arc<dyn ObjectStore> = Arc::new(InMemory::new());
+        let [killed, next] = ["killed", "next"].map(|owner| LeaseObject {
+            objects: objects.clone(),
+            owner: owner.to_owned(),
+        });
+        assert!(killed.try_acquire().await.unwrap());
+        let (start, delay) = (time::Instant::now(), LEASE_DURATION / 2);
+        let renew_late = async {
+            time::sleep(delay).await;
+            killed.write_content("killed 1".into()).await.unwrap();
+        };
+        assert!(tokio::join!(next.try_acquire(), renew_late).0.unwrap());
+        assert!(start.elapsed() >= delay + LEASE_DURATION);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn own_renewals_are_not_taken_for_those_of_another_owner() {
+        let object = LeaseObject {
+            objects: Arc::new(InMemory::new()),
+            owner: "owner".to_owned(),
+        };
+        object.write_content("killed 1".into()).await.unwrap();
+        let (_stop_sender, stop) = oneshot::channel();
+        tokio::spawn(object.clone().renew_until_stop(stop));
+        let renew_late = async {
+            time::sleep(RENEWAL_INTERVAL / 2).await;
+            object.write_content("owner 0".into()).await.unwrap();
+        };
+        assert!(tokio::join!(object.try_acquire(), renew_late).0.unwrap());
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,11 +6,14 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     str::FromStr,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use kiroa_types::HistoryId;
 use object_store::{ObjectStore, ObjectStoreExt, local::LocalFileSystem};
 use parking_lot::Mutex;
@@ -89,6 +92,8 @@ pub(crate) struct Store {
     /// Every change verifies it first.
     lock: Option<Box<dyn LocationLock>>,
     downloads: Mutex<BTreeMap<String, JoinHandle<object_store::Result<Bytes>>>>,
+    /// The bytes that this reader has received, including those that it does not use.
+    pub(crate) received_bytes: Arc<AtomicU64>,
 }
 
 /// An object with all its chunks, which are checked.
@@ -169,6 +174,7 @@ impl Store {
             history: OnceLock::new(),
             lock: None,
             downloads: Mutex::default(),
+            received_bytes: Arc::default(),
         })
     }
 
@@ -217,6 +223,7 @@ impl Store {
             history: self.history.clone(),
             lock: None,
             downloads: Mutex::default(),
+            received_bytes: Arc::default(),
         }
     }
 
@@ -224,7 +231,7 @@ impl Store {
         self.lock.iter().try_for_each(|it| it.verify_ownership())
     }
 
-    /// Locks the location again if its lock has disappeared. Its objects may then be others.
+    /// Locks the location again if its lock has disappeared or expires. Its objects may then be others.
     pub(crate) fn restore_lock(&mut self) -> Result<()> {
         (self.lock.iter_mut()).try_for_each(|it| it.restore_ownership())
     }
@@ -327,6 +334,21 @@ impl Store {
         result.map_err(wrap_cause("delete objects in", &self.location))
     }
 
+    /// Returns the download of `range` of the object `name`, or else of all of it. It yields the size too.
+    fn download_bytes(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> impl Future<Output = object_store::Result<(u64, Bytes)>> + use<> {
+        let (objects, path) = (self.objects.clone(), name.into());
+        let received_bytes = self.received_bytes.clone();
+        async move {
+            let (size, bytes) = download_object(&*objects, &path, range).await?;
+            received_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            Ok((size, bytes))
+        }
+    }
+
     fn convert_read_error(&self, name: &str, error: object_store::Error) -> BackupError {
         match error {
             object_store::Error::NotFound { .. } => {
@@ -378,8 +400,7 @@ impl Store {
         let mut downloads = self.downloads.lock();
         let mut previous_downloads = std::mem::take(&mut *downloads);
         for name in &names {
-            let (objects, path) = (self.objects.clone(), name.as_str().into());
-            let download = async move { Ok(download_object(&*objects, &path, None).await?.1) };
+            let download = self.download_bytes(name, None).map_ok(|(_, bytes)| bytes);
             let task = previous_downloads.remove(name);
             downloads.insert(
                 name.clone(),
@@ -406,7 +427,7 @@ impl Store {
         let read_prefix = |byte_count: u64| {
             let result = self.runtime.block_on(async {
                 let path = name.into();
-                match download_object(&*self.objects, &path, Some(0..byte_count)).await {
+                match self.download_bytes(name, Some(0..byte_count)).await {
                     // No range of an empty object is valid.
                     Err(_) if self.objects.head(&path).await?.size == 0 => Ok((0, Bytes::new())),
                     result => result,
@@ -425,7 +446,7 @@ impl Store {
     /// Reads a range of each of some objects concurrently. No range may be empty.
     pub(crate) fn read_ranges(&self, ranges: Vec<(String, Range<u64>)>) -> Result<Vec<Bytes>> {
         let reads = ranges.into_iter().map(async |(name, range)| {
-            let result = download_object(&*self.objects, &name.as_str().into(), Some(range)).await;
+            let result = self.download_bytes(&name, Some(range)).await;
             Ok(result
                 .map_err(|error| self.convert_read_error(&name, error))?
                 .1)

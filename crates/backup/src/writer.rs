@@ -497,6 +497,18 @@ impl BackupWriter {
     /// before the call, and any base that is due. It also reads a sample of the objects again, and
     /// replays the parts of the log that need it.
     pub fn run_once(&mut self) -> Result<u64> {
+        match self.attempt_single_run() {
+            // A late write of the previous process is no failure of the location.
+            Err(error @ BackupError::LostLease(_)) => {
+                tracing::warn!(%error, "locking the location again");
+                self.reload_catalog()?;
+                self.attempt_single_run()
+            }
+            result => result,
+        }
+    }
+
+    fn attempt_single_run(&mut self) -> Result<u64> {
         let mut height = match self.run_until_current() {
             Err(error) if self.can_free_space(&error) => {
                 tracing::warn!(%error, "deleting expired objects before another attempt");

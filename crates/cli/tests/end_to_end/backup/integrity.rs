@@ -1,11 +1,12 @@
 //! A backup reports only what its location has, and one process writes there.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{
     damage::{corrupt_file, create_backup, forge_part, rewrite_object},
+    wrong_log::remove_check_progress,
     *,
 };
 
@@ -106,6 +107,7 @@ fn starting_backup_replaces_a_base_without_its_root() {
     });
     wait_for_coverage(&location, &["2 to 6"]);
     assert_creates_height(create_restore_command(&location, ""), 6);
+    assert!(location.join("bases/000000000002").exists() && !location.join("damaged").exists());
 }
 
 #[test]
@@ -343,4 +345,23 @@ fn bundle_of_a_cluster_that_does_not_answer_claims_no_location() {
     let mut command = stopped.create_command("backup --once --timeout 1s --to");
     assert_refused(command.arg(get_location(&fixture)), "coordinator");
     back_up_prefix(&fixture, 1, "");
+}
+
+/// Small objects consist mostly of indexes and empty write sets. A slower host only takes longer.
+#[test]
+fn replay_counts_every_byte_of_the_log_against_the_rate() {
+    const MAX_RATE: u64 = 40_000;
+    let fixture = Fixture::start("tiny", "--shards 1 --partitions 1");
+    let (location, height) = (get_location(&fixture), fixture.vector.blocks.len());
+    (1..=height).for_each(|it| back_up_prefix(&fixture, it, ""));
+    remove_check_progress(&location);
+    let files = list_files(&location.join("log")).into_iter();
+    let byte_count: u64 = files.map(|it| it.metadata().unwrap().len()).sum();
+    let start = Instant::now();
+    back_up_prefix(&fixture, height, &format!("--max-base-rate {MAX_RATE}"));
+    let rate = byte_count as f64 / start.elapsed().as_secs_f64();
+    assert!(
+        rate <= MAX_RATE as f64,
+        "{byte_count} bytes at {rate:.0} a second"
+    );
 }

@@ -87,6 +87,24 @@ impl S3Server {
         command
     }
 
+    /// Replaces the lease below `prefix` once it exists, as the late renewal of a killed process does.
+    fn replace_lease(&self, prefix: &str) {
+        let (port, path) = (
+            self.ports.base_port + 1,
+            format!("/buckets/backups/{prefix}/lock"),
+        );
+        wait_until("the lease exists", || {
+            send_request(port, "GET", &path)
+                .and_then(|mut lines| lines.next())
+                .is_some_and(|it| it.contains("200"))
+        });
+        let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+        let headers = "Host: 127.0.0.1\r\nConnection: close\r\nContent-Length: 8";
+        write!(stream, "PUT {path} HTTP/1.1\r\n{headers}\r\n\r\nkilled 7").unwrap();
+        let response = std::io::read_to_string(stream).unwrap();
+        assert!(response.starts_with("HTTP/1.1 201"), "{response}");
+    }
+
     fn send_signal(&self, signal: rustix::process::Signal) {
         let pid = rustix::process::Pid::from_child(&self.process.0);
         rustix::process::kill_process(pid, signal).unwrap();
@@ -233,4 +251,34 @@ fn backup_in_an_s3_server_outlasts_its_pause_expires_and_is_restored_and_joined(
     let joined =
         Fixture::create_with_command(Vector::load("dense"), command, "--shards 1 --partitions 1");
     assert_cluster_continues(joined, 8);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS, which .ci/run installs"]
+fn backup_continues_after_a_late_renewal_of_its_killed_predecessor() {
+    let layout = format!("--shards 1 --partitions 1 {SMALL_PIECES}");
+    let (server, fixture) = (S3Server::start(), Fixture::start("dense", &layout));
+    fixture.submit_prefix(2);
+    let [mut single, mut continuous] =
+        [("single", "--once"), ("continuous", "")].map(|(prefix, flag)| {
+            // At this rate, the base takes seconds.
+            let arguments =
+                format!("backup --max-base-rate 8000 {flag} --to s3://backups/{prefix}");
+            let backup = server
+                .configure_command(fixture.create_command(&arguments))
+                .spawn();
+            let backup = Process(backup.unwrap());
+            server.replace_lease(prefix);
+            backup
+        });
+    assert!(single.0.wait().unwrap().success());
+    fixture.submit_prefix(4);
+    let create_restore =
+        |location: &str| server.configure_command(create_restore_command(location.as_ref(), ""));
+    wait_until("the backup has the later blocks", || {
+        assert_eq!(continuous.0.try_wait().unwrap(), None);
+        list_covered_heights(create_restore("s3://backups/continuous")) == ["2 to 4"]
+    });
+    assert_creates_height(create_restore("s3://backups/single"), 2);
+    assert_creates_height(create_restore("s3://backups/continuous"), 4);
 }

@@ -29,7 +29,7 @@ fn remove_changes(location: &Path, heights: &[usize]) {
 }
 
 /// Gives the backup the head of `71430b70`, which records no checks.
-fn remove_check_progress(location: &Path) {
+pub(super) fn remove_check_progress(location: &Path) {
     rewrite_object(&location.join("head"), |_, chunks| chunks.truncate(1));
 }
 
@@ -190,5 +190,60 @@ fn backup_replays_the_log_between_two_bases_only_once() {
     // No fault changes a checked object together with its checksums, so only a replay notices this.
     remove_changes(&location, &[4]);
     back_up_prefix(&fixture, 10, "");
-    assert!(!location.join("damaged").exists());
+    assert_eq!(
+        list_covered_heights(create_restore_command(&location, "")),
+        ["2 to 10"]
+    );
+}
+
+/// A known issue; see docs/known-issues.md. Going back replaces the wrong value with the old one.
+#[test]
+#[should_panic(expected = "known issue: the removal of the failed base has lost height 2")]
+fn failed_base_at_the_end_of_the_log_restores_earlier_heights_until_it_has_a_successor() {
+    let fixture = create_backup("--set storage.is_feed_enabled=true");
+    let location = get_location(&fixture);
+    back_up_prefix(&fixture, 8, "--base-interval 0s");
+    let mut changed_record = None;
+    rewrite_write_sets(&location, |parts| {
+        let write_sets = parts
+            .iter()
+            .map(|it| &it[8 - 3])
+            .filter(|it| !it.is_empty());
+        changed_record = write_sets.into_iter().find_map(|write_set| {
+            let changes = kiroa_trie::extract_changes(write_set).unwrap();
+            let (key, value) = kiroa_trie::decode_records(&changes).last()?.unwrap();
+            (!value.is_empty()).then(|| (*key, value.to_vec()))
+        });
+    });
+    let (key, value) = changed_record.unwrap();
+    for path in list_files(&location.join("segments/000000000008")) {
+        rewrite_object(&path, |_, chunks| {
+            for chunk in chunks {
+                let mut records = kiroa_trie::decode_records(chunk).map(Result::unwrap);
+                let stored_value = records.find(|it| *it.0 == key).map(|it| it.1);
+                let index = stored_value.map(|it| it.as_ptr().addr() - chunk.as_ptr().addr());
+                drop(records);
+                index
+                    .into_iter()
+                    .for_each(|it| chunk[it + value.len() - 1] ^= 1);
+            }
+        });
+    }
+    fs::remove_file(location.join("bases/000000000002")).unwrap();
+    assert_creates_height(create_restore_command(&location, "--height 2"), 2);
+
+    // The failed check ends the command before it has written another base.
+    let mut command = create_backup_command(&fixture, "--once --retention 0s");
+    assert_refused(&mut command, "do not have their root at height 8");
+    let directory = TempDir::new().unwrap();
+    let mut command = create_restore_command(&location, "--height 2 --partitions 1 --dir");
+    assert!(
+        command
+            .arg(directory.path())
+            .output()
+            .unwrap()
+            .status
+            .success(),
+        "known issue: the removal of the failed base has lost height 2"
+    );
 }
