@@ -19,7 +19,7 @@ too, so the ratio of the two hides it.
 - The credit of hedges and the halving of the window.
 
 **Open.** These results are from the simulator, with every mechanism enabled, blocks of up to 300 transactions and a limit on all traffic of the replicas.
-They have no test, and their cause is unknown.
+Each now has an expected failure in `backlogs.rs`, and the cause of the first is unknown.
 
-- At 500 kbit/s, a backlog had 64%, 101% and 73% of the speed of one block at a time in three seeds. The goal is 85%.
+- At 500 kbit/s, a backlog had 64%, 101% and 73% of the speed of one block at a time in three seeds. The goal is 85%. At `76f4faac`, six seeds had 45 to 82%, and one of them 24 s without a commit.
 - At 200 kbit/s, in the one seed that was run, no block committed for 30 s, with or without a backlog.

@@ -37,4 +37,5 @@ is left out of seeds with queries: at first it was not, and in 6 of 1,500 seeds 
 **Cost.** While the links are congested, a shard that is slow for another cause keeps its slices until a poll finds it, and its backup needs credit. An unreachable one is replaced as before.
 
 **Limits.** The leader cannot see a client's uploads. On thin links of the shards, the first window therefore gets backups and a retry before any poll shows the congestion.
+The expected failure `first_blocks_of_a_backlog_get_few_backups_on_slow_links_of_the_shards` has 3 times the bound. If only the bulk links between nodes are slow, 40 runs kept it.
 What a link has already sent cannot be dropped, so [a slow link sends less](lowest-block-waits-behind-sent-bytes.md).

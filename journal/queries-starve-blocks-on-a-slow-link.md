@@ -12,3 +12,4 @@ The estimate of a message's size also omitted a query's keys and values, so up t
 **Cost.** While other bulk messages fill a link, its large queries time out.
 
 **Remains.** The order applies within one link. Small queries, those that a client sends straight to a replica, and those on another link of the same host share its interface as TCP decides.
+`blocks_keep_their_speed_beside_small_queries_on_slow_links_of_the_replicas` is the expected failure. With replicas at 2 Mbit/s, about 125 blocks commit in 12 s without queries, 59 with 200 a second, and at most 6 with 500.

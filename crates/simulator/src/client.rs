@@ -231,6 +231,8 @@ impl<'a> Client<'a> {
         }
         let transaction_count = block.as_ref().map_or(0, Block::transaction_count);
         (checker.coverage).add_count("run.ordered_transactions", transaction_count as u64);
+        let byte_count = block.as_ref().map_or(0, |it| it.as_bytes().len());
+        (checker.coverage).add_count("run.ordered_bytes", byte_count as u64);
         block
             .map(|block| checker.oracle.add_block(parent, block))
             .transpose()

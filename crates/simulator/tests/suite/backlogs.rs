@@ -291,6 +291,42 @@ fn backlog_that_exceeds_the_cache_takes_the_reads_of_one_block_at_a_time() {
     assert_backlog_is_efficient(&scenario, "node.bucket_reads", 3);
 }
 
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a backlog is slower than one block at a time")]
+fn backlog_keeps_the_speed_of_one_block_at_a_time_if_each_replica_has_500_kilobits_a_second() {
+    let mut scenario = build_scenario(300, millis(30_000), FaultKind::LimitRate(500_000));
+    set_idle_account_count(&mut scenario, 50);
+    scenario.client.interval = millis(50);
+    // Only the progress timeout bounds the time between two commits.
+    scenario.phases[0]
+        .latency_limit
+        .as_mut()
+        .unwrap()
+        .max_latency = scenario.progress_timeout;
+    let [serial, backlog] =
+        [1, BACKLOG_WINDOW].map(|it| measure_runs(&scenario, it, 3).block_count);
+    assert!(
+        100 * backlog >= 85 * serial,
+        "a backlog is slower than one block at a time: {backlog} and {serial} blocks"
+    );
+}
+
+/// A known issue; see docs/known-issues.md. The client sends 200 queries a second, of up to 4 keys.
+#[test]
+#[should_panic(expected = "small queries take the rate of blocks")]
+fn blocks_keep_their_speed_beside_small_queries_on_slow_links_of_the_replicas() {
+    let mut scenario = build_scenario(300, millis(12_000), FaultKind::LimitRate(2_000_000));
+    let [without_queries, with_queries] = [0.0, 1.0].map(|probability| {
+        scenario.client.query_probability = probability;
+        measure_runs(&scenario, 4, 1).block_count
+    });
+    assert!(
+        100 * with_queries >= 85 * without_queries,
+        "small queries take the rate of blocks: {with_queries} commit instead of {without_queries}"
+    );
+}
+
 /// The reads of the queries alone exceed the disks' rate.
 #[test]
 fn blocks_commit_while_queries_saturate_slow_disks() {

@@ -8,7 +8,7 @@ use kiroa_simulator::{
     TrafficProfile, Workload,
 };
 
-use crate::support::{assert_scenario_passes, build_topology, millis};
+use crate::support::{SEED_COUNT, assert_scenario_passes, build_topology, millis};
 
 fn build_loaded_scenario(shard_count: u16, max_transactions: usize) -> Scenario {
     let mut scenario = Scenario::new(0, build_topology(1, shard_count, 1, 1));
@@ -167,4 +167,38 @@ fn blocks_commit_with_few_repeated_bytes_if_every_transfer_is_slow() {
 fn blocks_commit_if_one_frame_takes_two_seconds_on_every_link() {
     let kind = affect_bulk_connections(FrameAction::LimitRate(12_000));
     assert_slowness_adds_few_bytes(NodeSet::All, kind, 6);
+}
+
+/// A known issue; see docs/known-issues.md. The leader cannot see the client's uploads, which share the links.
+#[test]
+#[should_panic(expected = "the backups of a backlog exceed their bound")]
+fn first_blocks_of_a_backlog_get_few_backups_on_slow_links_of_the_shards() {
+    let mut scenario = build_loaded_scenario(8, 300);
+    scenario.options.link.max_control_bytes = 1000;
+    scenario.options.coordinator.probe_bytes = 64;
+    (scenario.client.window, scenario.client.upload_probability) = (16, 1.0);
+    scenario.phases.push(Phase {
+        required_block_count: 4,
+        client_interval: Some(millis(2)),
+        ..Phase::default()
+    });
+    let burst_bytes = SEED_COUNT * scenario.options.coordinator.backup_burst_bytes as u64;
+    let measure_backups = |scenario| {
+        let coverage = assert_scenario_passes(scenario, &["run.ordered_bytes"]);
+        let max_bytes = burst_bytes + coverage.get_count("run.ordered_bytes") / 10;
+        (coverage.get_count("node.backup_bytes"), max_bytes)
+    };
+    assert_eq!(measure_backups(scenario.clone()).0, 0, "without the fault");
+    let kind = FaultKind::LimitRate(1_000_000);
+    scenario.phases[1].faults = vec![Fault::new(
+        Duration::ZERO,
+        Fault::WHOLE_PHASE,
+        NodeSet::Shards,
+        kind,
+    )];
+    let (byte_count, max_bytes) = measure_backups(scenario);
+    assert!(
+        byte_count <= max_bytes,
+        "the backups of a backlog exceed their bound: {byte_count} of {max_bytes} bytes"
+    );
 }

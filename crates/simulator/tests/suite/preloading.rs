@@ -1,7 +1,11 @@
 //! Blocks whose batches reach the shards ahead of them.
 
+use std::time::Duration;
+
 use kiroa_protocol::Stage;
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, Scenario, Trigger, Workload};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, LatencyLimit, Scenario, Trigger, Workload, run_scenario,
+};
 use kiroa_types::NodeId;
 
 use crate::{
@@ -136,4 +140,42 @@ fn p1_idle_shards_verify_a_part_of_a_late_batch_while_shards_restart() {
     };
     scenario.phases[1].faults = [(1000, 0), (4000, 1), (7000, 2)].map(restart).into();
     assert_scenario_passes(scenario, &["node.shared_verdicts", "fault.crash"]);
+}
+
+/// A known issue; see docs/known-issues.md. Of 16 batches that are spread evenly over 300 ms, the last
+/// leaves 19 ms before the ordering. Here every batch does, and takes up to 60 ms to verify.
+#[test]
+#[should_panic(expected = "late batches delay the commit")]
+fn block_commits_as_soon_after_its_ordering_if_its_batches_are_late() {
+    let measure_latency = |lead_ms| {
+        let mut scenario = build_lead_scenario(lead_ms);
+        if let Workload::Generated(profile) = &mut scenario.workload {
+            profile.max_transactions = 200;
+        }
+        scenario.hardware.verification_time = Duration::from_micros(600);
+        scenario.options.shard.verification_chunk_transactions = 8;
+        (
+            scenario.client.window,
+            scenario.client.preload_lead_probability,
+        ) = (1, 1.0);
+        scenario.phases[1].duration = millis(30_000);
+        scenario.phases[1].latency_limit = Some(LatencyLimit {
+            start: Duration::ZERO,
+            max_latency: millis(1000),
+            is_between_commits: false,
+        });
+        let report = run_scenario(&scenario);
+        assert_eq!(report.violation, None);
+        let latencies = report.block_latencies;
+        latencies.iter().sum::<Duration>() / latencies.len() as u32 - millis(lead_ms)
+    };
+    let [early, timely, late] = [300, 75, 19].map(measure_latency);
+    assert!(
+        timely <= early * 5 / 4,
+        "{timely:?} with a lead of 75 ms, and {early:?} with 300 ms"
+    );
+    assert!(
+        late <= early * 5 / 4,
+        "late batches delay the commit: a mean of {late:?} instead of {early:?}"
+    );
 }
