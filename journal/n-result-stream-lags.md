@@ -9,4 +9,4 @@
 - **Second find.** A result below the coordinator's last 256 costs a round trip to a replica. With 5 ms of latency, a subscriber that started 300 blocks behind read 55 results a second while 740 committed.
 - **Second fix.** `ReadAhead` requests up to 16 later heights, for `StreamResults` and in the Rust client. A call without a result ends that for 16 heights, so a stream that has caught up makes one further call in 17 at the client, and none at the node.
   We had rejected this, because one stream could occupy all 64 running queries; the streams of one client now read at most 32 results ahead at a node.
-- **Tests.** `stream_reads_ahead_only_while_it_has_a_backlog`, `result_stream_with_a_backlog_requests_later_heights_before_it_is_polled`. Only the benchmark `test_result_stream_with_a_long_backlog_needs_no_round_trip_for_each_result` shows the gain of `StreamResults`.
+- **Tests.** `stream_reads_ahead_only_while_it_has_a_backlog`, `result_stream_with_a_backlog_requests_later_heights_before_it_is_polled`. For `StreamResults`, `test_result_stream_with_a_backlog_has_concurrent_requests_at_the_coordinator` and a benchmark beside it.

@@ -34,7 +34,7 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 - One hung query blocks the other queries of a paged replica's coordinators while blocks run.
 - Profile 15 of the recorder, seed 7214, went 10.9 s without a commit (seen once).
 - A recovery's rollback may be refused if its blocks are only in `salvage`, and may report a wrong root below a split's origin.
-- A child whose link has a round trip above 1 s may count as stalled. The backup's read-ahead exceeded `--max-base-rate` by a third (seen once).
+- A child whose link has a round trip above 1 s may count as stalled.
 
 ## Tests that became looser or narrower
 
@@ -43,5 +43,5 @@ the quorum rule. Three tests of the block log are [strict again](n-block-log-rec
 
 | test | verdict |
 |---|---|
-| the simulator's excuse for an exit after a read failure | As strict, but it still excuses the exit when a healthy peer has the range. |
+| the simulator's excuse for an exit after a read failure | As strict, but it still excuses the exit when a healthy peer has the range. A second reading agrees: only a clean stop at the input of the failed read is excused. |
 | `committed_outputs_yield_...` | As strict for the new rule, but it calls `evict_outputs` itself, and uncommitted outputs have no bound in bytes. |

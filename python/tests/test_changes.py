@@ -120,10 +120,12 @@ def test_closed_connection_is_not_reported_as_a_lost_leader(start_cluster, dense
 
     nodes = {"coordinator-0", "coordinator-1"}
     with ThreadPoolExecutor(1) as executor, client:
-        executor.submit(next, client.stream_results(2))
+        result = executor.submit(next, client.stream_results(2))
         wait_for_answers()
         # A connection that closes between two polls fails none.
         wait_until("a poll of each has failed", close_connections)
+        client.submit_block(dense.blocks[1])
+        assert result.result().header.height == 2
     assert not any(is_lost for *_, is_lost in verdicts)
 
 

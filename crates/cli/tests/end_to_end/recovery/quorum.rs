@@ -285,6 +285,13 @@ fn export_ends_at_the_last_block_of_a_stale_survivor() {
 
 #[test]
 fn recovery_undoes_the_commits_that_the_survivor_of_another_partition_lacks_p3() {
+    for is_intact_partition_restarted in [true, false] {
+        assert_recovery_undoes_commits(is_intact_partition_restarted);
+    }
+}
+
+/// The coordinator restarts together with partition 0, or keeps running as that does.
+fn assert_recovery_undoes_commits(is_intact_partition_restarted: bool) {
     let mut fixture = Fixture::start("dense", "--shards 1 --partitions 2 --replicas 3");
     let (survivor, lost_nodes) = (name_replica(1, 2), [0, 1].map(|it| name_replica(1, it)));
     fixture.submit_prefix(4);
@@ -295,11 +302,14 @@ fn recovery_undoes_the_commits_that_the_survivor_of_another_partition_lacks_p3()
         fixture.wait_for_logged_header(name_replica(0, replica), 8);
     }
     // A running shard would still deliver its queued outputs to the survivor.
-    fixture.supervisor.kill_nodes(fixture.list_nodes()).unwrap();
+    let nodes = match is_intact_partition_restarted {
+        true => fixture.list_nodes(),
+        false => vec![NodeId::Shard(0), survivor, lost_nodes[0], lost_nodes[1]],
+    };
+    fixture.supervisor.kill_nodes(nodes.clone()).unwrap();
     for node in lost_nodes {
         fixture.stop_and_replace_files(node, &super::Files::new());
     }
-    let nodes = fixture.list_nodes();
     fixture.supervisor.start_nodes(nodes).unwrap();
     for node in [survivor, name_replica(0, 0)] {
         wait_until("the replica has loaded its disk", || {
