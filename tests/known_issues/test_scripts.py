@@ -35,6 +35,8 @@ FIXED_SLOW_SCRIPTS = [
 ]
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
+# Their issues are fixed, so they must pass.
+FIXED_SCRIPTS = ["gateway/gateway_takes_rules_from_deposed_coordinator"]
 OTHER_SCRIPTS = [
     "gateway/stalled_uploads_refuse_large_requests",
     "membership/older_leader_stops_commits_without_one_replica",
@@ -49,7 +51,7 @@ def list_cases() -> list:
     names = sorted(DETERMINISTIC_SCRIPTS + OTHER_SCRIPTS)
     slow_cases = [create_case(name, pytest.mark.benchmark) for name in SLOW_SCRIPTS]
     slow_cases += [pytest.param(name, marks=pytest.mark.benchmark) for name in FIXED_SLOW_SCRIPTS]
-    return [*map(create_case, names), *BOUND_SCRIPTS, *slow_cases]
+    return [*map(create_case, names), *BOUND_SCRIPTS, *FIXED_SCRIPTS, *slow_cases]
 
 
 @pytest.mark.parametrize("name", list_cases())

@@ -5,15 +5,16 @@ use kiroa_api::{
     ReadAhead,
     proto::{self, coordinator_client::CoordinatorClient},
 };
-use kiroa_protocol::api::{ApiError, BlockResult, Record};
+use kiroa_protocol::api::{ApiError, BlockResult, ClusterStatus, Record};
 use kiroa_types::{Hash, Header, Key, RuntimeDescription, StateVersion, Value};
+use tokio::time::{sleep, timeout};
 use tonic::{Response, Status};
 
 use crate::{
     Client, ClientError,
     client::{Connection, HistoryChannel},
     error::parse_response,
-    leader::Leader,
+    leader::{Leader, POLL_INTERVAL},
     task::start_task,
 };
 
@@ -116,6 +117,33 @@ impl Client {
             coordinator.get_runtime(proto::GetRuntimeRequest {}).await
         });
         parse_response(call.await?)
+    }
+
+    /// As [`Self::get_runtime`], but the schedule is the chain's up to the committed `height`. Any
+    /// coordinator describes its runtime, also a deposed one that has missed a change of the rules.
+    pub async fn confirm_runtime(&self, height: u64) -> Result<RuntimeDescription, ClientError> {
+        let attempts = async {
+            loop {
+                let status = self.call_leader(|mut coordinator| async move {
+                    coordinator.get_status(proto::GetStatusRequest {}).await
+                });
+                let (runtime, status) = tokio::try_join!(self.get_runtime(), status)?;
+                let status: ClusterStatus = parse_response(status)?;
+                // A status spares the quorum's confirmation. The wait finds a deposed leader's successor.
+                let (height, rules) = match status.committed.version.height {
+                    committed if status.is_active && committed >= height => {
+                        (committed, status.rules)
+                    }
+                    _ => (height, self.wait_for_result(height).await?.rules),
+                };
+                if runtime.rules.compute_digest(&runtime.name, height) == rules {
+                    return Ok(runtime);
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let result = timeout(self.shared.options.timeout, attempts).await;
+        result.unwrap_or_else(|_| Err(self.create_timeout_error()))
     }
 
     /// Returns the result of a committed `height`.

@@ -89,10 +89,11 @@ async fn wait_for_header(client: &Client, height: Option<u64>) -> Result<Header,
     }
 }
 
-/// Returns the ledger with the coordinator's schedule, which the client's bundle may lack.
-async fn fetch_ledger(client: &Client) -> Result<Ledger, GatewayError> {
+/// Returns the ledger with a coordinator's schedule that is final up to the committed `height`. The
+/// client's bundle may lack it.
+async fn fetch_ledger(client: &Client, height: u64) -> Result<Ledger, GatewayError> {
     loop {
-        match client.get_runtime().await {
+        match client.confirm_runtime(height).await {
             Err(cause) if cause.is_retryable() => tracing::warn!(%cause, "waiting for the cluster"),
             result => return Ok(Ledger::from_rules(&result?.rules)?),
         }
@@ -241,7 +242,7 @@ impl Follower {
         let highest = end_heights.last().map(|&it| it.max(base.version.height));
         wait_for_header(&client, highest).await?;
         let committed_height = wait_for_header(&client, None).await?.version.height;
-        let ledger = fetch_ledger(&client).await?;
+        let ledger = fetch_ledger(&client, committed_height).await?;
         let chain = index.read_chain(ledger)?;
         let indexed_height = chain.as_ref().map(|it| it.version.height);
         let (mut genesis, mut replayed_headers) = (None, None);
@@ -309,7 +310,7 @@ impl Follower {
     /// Makes the schedule of `self.chain` final for the committed `height`.
     async fn update_ledger(&mut self, height: u64) -> Result<(), GatewayError> {
         if height > self.committed_height {
-            self.chain.ledger = fetch_ledger(&self.client).await?;
+            self.chain.ledger = fetch_ledger(&self.client, height).await?;
         }
         Ok(())
     }

@@ -95,7 +95,6 @@ impl From<IndexError> for GatewayError {
 
 /// What the handlers share.
 struct Gateway {
-    client: Client,
     index: Arc<Index>,
     resolver: StateResolver,
     heights: Heights,
@@ -172,7 +171,6 @@ pub async fn run_gateway(
     let heights = Heights::default();
     let (write_failures, mut write_failure) = mpsc::channel(1);
     let gateway = Arc::new(Gateway {
-        client: client.clone(),
         index: index.clone(),
         resolver: StateResolver::new(index.clone()),
         heights: heights.clone(),

@@ -752,6 +752,49 @@ fn payments_that_a_mint_funds_share_its_block() {
     assert!(statuses[1].is_empty(), "the payments need further blocks");
 }
 
+/// Returns a chain with a pending change of the issuer of asset 1 to account 1, and then `operation`.
+fn appoint_issuer(fields: Fields, operation: impl Fn(&[Address; 4]) -> Operation<'_>) -> Chain {
+    let mut chain = Chain::new();
+    let by_issuer = Fields {
+        sender: ISSUER,
+        asset: 1,
+        fee: 10,
+        ..FIRST
+    };
+    chain.admit_all(&[
+        chain.sign_operation(by_issuer, Operation::SetIssuer(&chain.addresses[1])),
+        chain.sign_operation(Fields { asset: 1, ..fields }, operation(&chain.addresses)),
+    ]);
+    chain
+}
+
+#[test]
+fn freeze_by_an_issuer_of_the_same_block_lets_no_unpaid_payment_into_it() {
+    let by_successor = Fields {
+        sender: 1,
+        fee: 9,
+        ..FIRST
+    };
+    let mut chain = appoint_issuer(by_successor, |it| Operation::SetFrozen(&it[0], true));
+    chain.admit_all(&[chain.sign_payment(Fields { asset: 1, ..FIRST }, 1)]);
+    assert_eq!(chain.commit_next_block(), [0, 0]);
+    assert_eq!(chain.pool.count_transactions(), 0);
+}
+
+#[test]
+#[should_panic(expected = "unpaid transactions")]
+fn free_transaction_of_a_replaced_issuer_enters_no_block() {
+    let by_predecessor = Fields {
+        sender: ISSUER,
+        nonce: 1,
+        fee: 0,
+        ..FIRST
+    };
+    let mut chain = appoint_issuer(by_predecessor, |it| Operation::SetFrozen(&it[0], true));
+    let statuses = chain.commit_next_block();
+    assert_eq!(statuses, [0], "unpaid transactions");
+}
+
 /// Builds a block on an uncommitted one that has the obstacle of `index`, which the pool lacks.
 fn check_unknown_ancestor(index: usize) {
     let mut chain = Chain::new();

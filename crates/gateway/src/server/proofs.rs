@@ -11,7 +11,11 @@ use kiroa_ledger::ReceiptTree;
 use kiroa_types::Hash;
 
 use super::{Gateway, HttpError};
-use crate::{BlockCommitment, TransactionProof, index::IndexError, messages::ErrorBody};
+use crate::{
+    BlockCommitment, TransactionProof,
+    index::{IndexError, compute_header_hash},
+    messages::ErrorBody,
+};
 
 /// A request hashes a whole block, which costs about as much as this many submitted transactions.
 const TREE_COST: usize = 1000;
@@ -26,16 +30,7 @@ async fn read_tree<T: Send + 'static>(
     read: impl FnOnce(&ReceiptTree) -> Result<T, HttpError> + Send + 'static,
 ) -> Result<Json<T>, HttpError> {
     gateway.limiter.admit_read(peer.ip(), TREE_COST)?;
-    // The header hash covers the schedule, which the gateway's own cluster.toml may lack.
-    let runtime = gateway.client.get_runtime().await;
-    let runtime = runtime.map_err(|cause| {
-        HttpError::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "cluster_unavailable",
-            cause,
-        )
-    })?;
-    let rules = runtime.rules.compute_digest(&runtime.name, height);
+    let ledger = gateway.get_chain()?.ledger;
     let estimate_bytes = move |gateway: &Gateway| {
         let result = gateway.index.read_result(height)?;
         Ok(result.byte_count as usize + result.statuses.len() * LEAF_BYTES)
@@ -47,7 +42,7 @@ async fn read_tree<T: Send + 'static>(
         let result = gateway.index.read_result(height)?;
         let block = File::open(&gateway.block_path).and_then(|file| result.read_block(&file));
         let block = block.map_err(|cause| gateway.report_block_file(cause))?;
-        let header_hash = result.header.compute_hash(&rules);
+        let header_hash = compute_header_hash(&result.header, ledger);
         read(&ReceiptTree::new(&block, &result.statuses, header_hash)).map(Json)
     };
     gateway.run_blocking(build_tree).await
