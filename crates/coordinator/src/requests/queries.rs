@@ -107,22 +107,27 @@ impl PendingQuery {
         let replicas = context.replicas.get_partition(partition);
         let has_refused = |it: &Replica| self.replicas_without_version.contains(&it.node());
         let min_sequence = to_sequence(context.now.saturating_sub(TIMING.response_timeout));
+        let height = match self.purpose {
+            Purpose::Values { version, .. } => version.height,
+            Purpose::Records { header, .. } => header.version.height,
+            Purpose::Result { height, .. } | Purpose::Header { height } => height,
+        };
+        // A lagging replica below `height` may never reach it.
         let may_answer = |replica: &Replica| {
             !has_refused(replica)
-                && replica.get_voting_status(context.epoch).is_some()
+                && (replica.get_voting_status(context.epoch))
+                    .is_some_and(|it| !replica.is_lagging() || get_durable_height(it) >= height)
                 && replica.get_status_since(min_sequence).is_some()
         };
         if !replicas.iter().any(has_refused) || replicas.iter().any(may_answer) {
             return None;
         }
-        let height = match self.purpose {
-            Purpose::Records {
-                is_latest: true, ..
-            } => return Some(ApiError::Timeout),
-            Purpose::Values { version, .. } => version.height,
-            Purpose::Records { header, .. } => header.version.height,
-            Purpose::Result { height, .. } | Purpose::Header { height } => height,
-        };
+        if let Purpose::Records {
+            is_latest: true, ..
+        } = self.purpose
+        {
+            return Some(ApiError::Timeout);
+        }
         let is_silent = |node, _: Option<&Replica>| !self.replicas_without_version.contains(&node);
         Some(match context.replicas.find_member(partition, is_silent) {
             None => ApiError::NotRetained { height },

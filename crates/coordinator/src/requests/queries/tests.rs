@@ -102,6 +102,41 @@ fn version_is_not_retained_only_if_every_replica_of_one_partition_says_so() {
 }
 
 #[test]
+fn refusal_does_not_wait_for_a_lagging_replica_below_the_height() {
+    for (watermark, committed_height, is_awaited) in
+        [(6, 1000, false), (7, 1000, true), (6, 6, true)]
+    {
+        let mut replicas = Replicas::new(create_topology());
+        let mut status = create_status(None);
+        status.headers = vec![create_header(watermark)];
+        let (partition, replica) = (0, 2);
+        replicas.record_status(
+            NodeId::State { partition, replica },
+            status,
+            1,
+            committed_height,
+        );
+        run_with_replicas(replicas, [Some(1000), Some(1000), None], |context| {
+            let queries = &mut Queries::default();
+            let sequence = queries.query_records(Vec::new(), create_header(7), false, context);
+            let answer = (0..2).find_map(|replica| {
+                let refusal = Err(ReadRefusal::VersionUnavailable);
+                deliver_reply((queries, sequence), (0, replica), refusal, context)
+            });
+            match answer {
+                Some(Err(ApiError::PartitionUnavailable { detail, .. })) => {
+                    assert!(!is_awaited && detail.starts_with("state-0-2"), "{detail}")
+                }
+                other => assert!(
+                    is_awaited && other.is_none(),
+                    "watermark {watermark}: {other:?}"
+                ),
+            }
+        });
+    }
+}
+
+#[test]
 fn voter_that_the_configuration_lacks_may_retain_the_version_and_the_receipts() {
     let mut replicas = Replicas::new(create_topology());
     let record = MembershipRecord::new(EPOCH, 0, VoterSet::new(0..4));
