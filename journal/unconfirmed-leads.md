@@ -4,7 +4,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The core
 
-- A learner that cannot advance answers `NotCaughtUp`, so `find_refusal` gives `timeout` instead of `not_retained`.
 - A candidate or an adopting leader never withholds its lease. One with an older `cluster.toml` that loses a voter during its election may block the standby.
 - Not tried: mixed builds, `[zones]` on separate hosts, and toggling the feed during a history.
 
@@ -31,10 +30,8 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 - `replay` checks the running schedule, not a pending one. `check_attachment` omits detached children.
 - A small congestion window can delay the probes of a bulk connection by seconds after a pause.
 - An election does not wait again for a witness that returns within 2 s of the last wait for it.
-- One hung query blocks the other queries of a paged replica's coordinators while blocks run.
 - Profile 15 of the recorder, seed 7214, went 10.9 s without a commit (seen once).
 - A recovery's rollback may be refused if its blocks are only in `salvage`, and may report a wrong root below a split's origin.
-- A child whose link has a round trip above 1 s may count as stalled.
 
 ## Tests that became looser or narrower
 

@@ -300,4 +300,18 @@ mod tests {
         assert_eq!(get_nice(JobClass::Query), 19);
         pools.close();
     }
+
+    /// A known issue; see docs/known-issues.md. Each step of niceness divides a thread's weight by 1.25.
+    #[test]
+    #[should_panic(expected = "beside a busy program, queries get")]
+    fn queries_get_the_share_of_a_core_that_signature_checks_get() {
+        let compute_percent = |nice: u8| 100.0 / (1.0 + 1.25_f64.powi(nice.into()));
+        let options = ThreadOptions::default();
+        let [query_percent, bulk_percent] =
+            [options.background_nice, options.bulk_nice].map(compute_percent);
+        assert!(
+            query_percent >= bulk_percent,
+            "beside a busy program, queries get {query_percent:.1}% of a core"
+        );
+    }
 }

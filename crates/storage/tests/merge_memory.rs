@@ -193,3 +193,36 @@ fn retained_blocks_take_less_than_10_bytes_each() {
         assert!(after < before + 10 * BLOCK_COUNT, "{before}, {after}");
     }
 }
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "bytes for each block: above the checkpoint")]
+fn blocks_above_the_checkpoint_and_salvaged_ones_take_less_than_10_bytes_each() {
+    const BLOCK_COUNT: usize = 10_000;
+    let _guard = TEST_LOCK.lock();
+    let directory = tempfile::tempdir().unwrap();
+    let (disk, identity) = create_disk(directory.path());
+    let replica = open_replica(disk.clone(), identity);
+    for _ in 0..2 {
+        commit_empty_blocks(&replica, 1000);
+        run_checkpoint(&replica);
+    }
+    let initial_bytes = ALLOCATED_BYTES.load(Relaxed);
+    let measure_block_bytes =
+        || ALLOCATED_BYTES.load(Relaxed).saturating_sub(initial_bytes) / BLOCK_COUNT;
+    for _ in 0..BLOCK_COUNT / 1000 {
+        commit_empty_blocks(&replica, 1000);
+        run_checkpoint(&replica);
+    }
+    assert!(measure_block_bytes() < 10, "{}", measure_block_bytes());
+    disk.remove_file("identity").unwrap();
+    replica.storage.finish_repair(&replica.store).unwrap();
+    assert!(replica.storage.read_receipts(1).unwrap().is_some());
+    let salvaged_bytes = measure_block_bytes();
+    (0..BLOCK_COUNT / 1000).for_each(|_| commit_empty_blocks(&replica, 1000));
+    let recent_bytes = measure_block_bytes().saturating_sub(salvaged_bytes);
+    assert!(
+        recent_bytes.max(salvaged_bytes) < 10,
+        "bytes for each block: above the checkpoint {recent_bytes}, salvaged {salvaged_bytes}"
+    );
+}

@@ -315,6 +315,24 @@ mod tests {
         }
     }
 
+    /// A known issue; see docs/known-issues.md.
+    #[test]
+    #[should_panic(expected = "unread responses hold")]
+    fn unread_responses_of_many_clients_fit_the_pool() {
+        let pool = MemoryPool::new(1000);
+        let admit_response = |_| {
+            let limits = QueryLimits::new(TIMEOUT);
+            let permit = limits.admit_query(MAX_QUERY_KEYS).unwrap();
+            limits.admit_response(permit, 100, &pool).ok()
+        };
+        let _permits = Vec::from_iter((0..10).map(admit_response));
+        let byte_count = pool.get_reserved_bytes(Consumer::Responses);
+        assert!(
+            byte_count <= pool.capacity_bytes(),
+            "unread responses hold {byte_count} bytes"
+        );
+    }
+
     #[tokio::test(start_paused = true)]
     async fn cancelled_queries_return_all_permits() {
         let limits = QueryLimits::new(TIMEOUT);

@@ -8,8 +8,8 @@ use kiroa_simulator::{
 use kiroa_types::NodeId;
 
 use crate::support::{
-    SEED_COUNT, assert_scenario_passes, build_scenario, build_topology, create_fault, millis,
-    name_replica, page_records,
+    SEED_COUNT, assert_run_passes, assert_scenario_passes, build_scenario, build_topology,
+    create_fault, millis, name_replica, page_records,
 };
 
 const POWER_LOSS: FaultKind = FaultKind::Crash(DiskOutcome::PowerLoss);
@@ -117,13 +117,7 @@ fn commits_resume_within_the_cadence_if_a_child_hangs_in_the_pause() {
 #[test]
 fn split_finishes_under_load_although_the_children_do_not_keep_up() {
     for reply_bytes in [1 << 20, 1] {
-        let late_frames = FaultKind::Link {
-            peers: NodeSet::All,
-            is_inbound: true,
-            is_outbound: false,
-            filter: FrameFilter::All,
-            action: FrameAction::Delay(millis(600)),
-        };
+        let late_frames = delay_inbound_frames(600);
         let children = [name_replica(0, 1000), name_replica(1, 1000)];
         let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
         // This one starts only if the parents are sealed during the phase.
@@ -168,6 +162,79 @@ fn failing_disk_of_a_child_throttles_no_commit() {
     let storage = &mut scenario.options.replica.storage;
     (storage.retained_block_count, storage.max_retained_bytes) = (1024, 1 << 30);
     assert_scenario_passes(scenario, &["split.completed"]);
+}
+
+/// Returns whether the parents are sealed within 60 s of load, while the only replica of each child has
+/// the fault `kind`. The split must finish once that ends.
+fn is_sealed_under_load(kind: FaultKind, max_piece_bytes: usize) -> bool {
+    let children = [name_replica(0, 1000), name_replica(1, 1000)];
+    let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
+    // This one starts only if the parents are sealed during the phase.
+    let marker = create_fault(0..1, NodeSet::Shards, FaultKind::ReplayFrames);
+    let faults = vec![
+        create_fault(0..2500, current_nodes, FaultKind::Split),
+        Fault::new(millis(1), Fault::WHOLE_PHASE, children, kind),
+        marker.with_trigger(Trigger::Seal),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 1, 1), millis(60_000), faults);
+    scenario.phases[1].client_interval = Some(millis(400));
+    scenario.options.replica.catch_up_reply_bytes = 1 << 20;
+    let storage = &mut scenario.options.replica.storage;
+    (storage.retained_block_count, storage.max_retained_bytes) = (1024, 1 << 30);
+    storage.max_piece_bytes = max_piece_bytes;
+    let coverage = assert_run_passes(&scenario);
+    assert_eq!(coverage.get_count("split.completed"), 1);
+    coverage.get_count("fault.during_handover") > 0
+}
+
+fn delay_inbound_frames(delay_ms: u64) -> FaultKind {
+    FaultKind::Link {
+        peers: NodeSet::All,
+        is_inbound: true,
+        is_outbound: false,
+        filter: FrameFilter::All,
+        action: FrameAction::Delay(millis(delay_ms)),
+    }
+}
+
+#[test]
+fn split_finishes_under_load_if_the_children_are_starved_or_wait_less_than_1_second() {
+    let slow_syncs = FaultKind::DelayJobs(JobClass::Log, millis(800));
+    for kind in [FaultKind::Starve(10), slow_syncs, delay_inbound_frames(600)] {
+        assert!(is_sealed_under_load(kind.clone(), 1 << 20), "{kind:?}");
+    }
+}
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the split is unfinished")]
+fn split_finishes_while_the_syncs_of_the_children_take_over_1_second() {
+    let slow_syncs = FaultKind::DelayJobs(JobClass::Log, millis(1200));
+    assert!(
+        is_sealed_under_load(slow_syncs, 1 << 20),
+        "the split is unfinished"
+    );
+}
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the split is unfinished")]
+fn split_finishes_while_the_round_trip_to_the_children_takes_over_1_second() {
+    assert!(
+        is_sealed_under_load(delay_inbound_frames(1200), 1 << 20),
+        "the split is unfinished"
+    );
+}
+
+/// A known issue; see docs/known-issues.md. A round trip of 600 ms carries one block, and one commits
+/// every 400 ms.
+#[test]
+#[should_panic(expected = "the split is unfinished")]
+fn split_finishes_although_the_first_copy_is_slower_than_the_commits() {
+    assert!(
+        is_sealed_under_load(delay_inbound_frames(600), 256),
+        "the split is unfinished"
+    );
 }
 
 #[test]

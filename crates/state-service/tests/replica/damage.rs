@@ -245,3 +245,38 @@ fn clean_stop_completes_a_repair_that_needs_a_peer_or_fails_without_one() {
         }
     }
 }
+
+/// A known issue; see docs/known-issues.md. Every block is intact in the logs of two replicas.
+#[test]
+#[should_panic(expected = "replicas that wait for an operator: [0, 1]")]
+fn majority_that_starts_with_different_damaged_log_records_is_repaired() {
+    let list_waiting_replicas = |damaged_count: usize| {
+        let mut cluster = Cluster::create_stopped(3);
+        cluster.options.storage.min_checkpoint_log_bytes = 1 << 30;
+        cluster.start_nodes();
+        cluster.commit_blocks(10);
+        cluster.run_heartbeats(1000);
+        for (node, header) in cluster.nodes[..damaged_count]
+            .iter()
+            .zip(&cluster.leader.headers[3..])
+        {
+            let find_record = |(name, bytes): (String, Vec<u8>)| {
+                let offset = bytes.windows(32).position(|it| it == header.block_hash.0)?;
+                name.starts_with("log-").then_some((name, offset))
+            };
+            let mut files = node.disk.export_files().into_iter();
+            let (name, offset) = files.find_map(find_record).unwrap();
+            node.disk.corrupt_bit(&name, 8 * offset as u64);
+        }
+        restart_all(&mut cluster);
+        cluster.run_heartbeats(60_000);
+        assert!(cluster.nodes.iter().all(|node| node.error.is_none()));
+        Vec::from_iter((0..3).filter(|&it| cluster.get_voting_status(it) != VotingStatus::Voting))
+    };
+    assert_eq!(list_waiting_replicas(1), []);
+    let indexes = list_waiting_replicas(2);
+    assert!(
+        indexes.is_empty(),
+        "replicas that wait for an operator: {indexes:?}"
+    );
+}

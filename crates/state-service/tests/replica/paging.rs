@@ -374,3 +374,26 @@ fn paged_replica_subscribes_before_the_first_block() {
         assert_eq!(take_subscriptions(&mut cluster).contains(&true), is_paged);
     }
 }
+
+/// A known issue; see docs/known-issues.md. The overlay and the cache always get half the size of the index.
+#[test]
+#[should_panic(expected = "above its limit of")]
+fn store_stays_within_a_limit_that_barely_holds_its_index() {
+    let measure_peak_bytes = |cluster: &mut Cluster| {
+        let commit_block = |_| {
+            cluster.commit_blocks(1);
+            cluster.run_heartbeats(100);
+            cluster.get_metric(0, "store_bytes")
+        };
+        (0..20).map(commit_block).max().unwrap()
+    };
+    assert!(measure_peak_bytes(&mut create_paged_cluster(1)) <= MEMORY_BYTES);
+    let mut cluster = create_cluster_without_cache();
+    let peak_bytes = measure_peak_bytes(&mut cluster);
+    cluster.assert_current(0);
+    let limit_bytes = cluster.options.storage.memory_bytes;
+    assert!(
+        peak_bytes <= limit_bytes,
+        "the store has {peak_bytes} bytes, above its limit of {limit_bytes}"
+    );
+}

@@ -8,7 +8,8 @@ use kiroa_types::{KeyList, StateVersion, SubtreeRoot, Value, limits::MAX_QUERY_K
 
 use crate::{
     cluster::Cluster,
-    leader::{create_key, list_keys},
+    leader::{create_base_header, create_key, list_keys},
+    paging::create_paged_cluster,
 };
 
 /// Sends `query` to replica 0 and returns the answer, unless its job is deferred.
@@ -287,4 +288,58 @@ fn unreadable_receipts_fail_no_lookup_of_their_header() {
         matches!(&response, Ok(ReplicaResponse::Root(root)) if root.header == header),
         "{response:?}"
     );
+}
+
+/// A known issue; see docs/known-issues.md. A restoration reads the buckets of all later changes.
+#[test]
+#[should_panic(expected = "a query of one key has read")]
+fn first_query_of_an_old_version_after_a_restart_reads_no_more_than_one_of_the_latest() {
+    let mut cluster = Cluster::create_stopped(1);
+    cluster.options.retained_version_count = 64;
+    let storage = &mut cluster.options.storage;
+    (storage.memory_bytes, storage.segment_count) = (40_000, Some(1));
+    (storage.retained_block_count, storage.max_retained_bytes) = (1000, 1 << 30);
+    (cluster.leader.counters).insert(create_base_header().version, (0..2000).collect());
+    cluster.start_nodes();
+    cluster.leader.is_adding_keys = true;
+    cluster.commit_blocks(50);
+    cluster.run_heartbeats(1000);
+    cluster.restart_node(0);
+    cluster.run_heartbeats(1000);
+    let [latest_read_count, old_read_count] = [50, 1].map(|height| {
+        let initial_count = cluster.get_metric(0, "bucket_reads");
+        let version = cluster.leader.headers[height].version;
+        let keys = KeyList::from_keys(&[create_key(100)]);
+        let answer = send_query(&mut cluster, Query::Records { version, keys });
+        assert!(matches!(answer, Some(Ok(_))), "{answer:?}");
+        cluster.get_metric(0, "bucket_reads") - initial_count
+    });
+    assert!((1..=2).contains(&latest_read_count), "{latest_read_count}");
+    assert!(
+        old_read_count <= 2,
+        "a query of one key has read {old_read_count} buckets"
+    );
+}
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a hung query blocks the next one")]
+fn hung_query_of_a_paged_replica_blocks_no_other_while_blocks_run() {
+    let mut cluster = create_paged_cluster(1);
+    let (version, keys) = (
+        cluster.leader.get_committed(),
+        KeyList::from_keys(&list_keys()),
+    );
+    let query = Query::Records { version, keys };
+    cluster.nodes[0].deferred_classes = vec![JobClass::Query];
+    assert_eq!(send_query(&mut cluster, query.clone()), None);
+    cluster.nodes[0].deferred_classes.clear();
+    assert!(matches!(
+        send_query(&mut cluster, query.clone()),
+        Some(Ok(_))
+    ));
+    cluster.announce_next_block();
+    cluster.run_heartbeats(5000);
+    let answer = send_query(&mut cluster, query);
+    assert!(answer.is_some(), "a hung query blocks the next one");
 }

@@ -94,3 +94,27 @@ fn repair_of_a_block_that_no_segment_needs_replaces_no_segment() {
     run_scrub_pass(&replica).unwrap();
     assert_eq!(count_replaced_segments(&disk, &replica), 0);
 }
+
+/// A known issue; see docs/known-issues.md.
+#[test]
+#[should_panic(
+    expected = r#"every segment is rewritten for ["current log", "recent header", "no identity"]"#
+)]
+fn repair_of_the_end_of_the_log_or_of_a_missing_small_file_keeps_intact_segments() {
+    let mut cases = vec!["current log", "recent header", "no identity"];
+    cases.retain(|&case| {
+        let (disk, replica) = create_retaining_replica();
+        replica.complete_checkpoint();
+        match case {
+            "current log" => corrupt_block(&disk, 40),
+            "recent header" => disk.corrupt_bit(
+                "headers",
+                8 * disk.export_files()["headers"].len() as u64 - 100,
+            ),
+            _ => disk.remove_file("identity").unwrap(),
+        }
+        run_scrub_pass(&replica).unwrap();
+        list_segment_files(&disk).len() == count_replaced_segments(&disk, &replica)
+    });
+    assert!(cases.is_empty(), "every segment is rewritten for {cases:?}");
+}
