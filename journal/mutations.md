@@ -162,6 +162,18 @@ were interrupted. It did not reach the others, nor its runs without a mutation; 
 
 The texts of two mutations had moved. The corrected one for the bytes in flight was not run.
 
+### All 146, at `76f4faac`
+
+142 were caught. The named scenarios of the other four had stopped reaching their rule, probably because a later guard acts first; their traces were not read.
+The scenarios stay, and each mutation now names a unit test that fails with it.
+
+| mutation | now caught by |
+|---|---|
+| a new revision reuses the state of an equal sequence | the new `p4_attempt_of_a_new_epoch_does_not_inherit_the_state_of_an_equal_sequence` |
+| promises are not repeated | the new `promise_counts_only_if_it_is_repeated_after_the_last_one_of_the_quorum`, without the mutation's second edit |
+| a quorum ignores `min_tolerance` | `restored_sole_voter_does_not_elect_alone_after_an_increase_of_the_tolerance` |
+| an election truncates records with the blocks | the new `election_that_drops_a_logged_block_keeps_the_voters` |
+
 ### Survivors of the first run
 
 | mutation | survived | now caught by |

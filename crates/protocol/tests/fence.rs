@@ -181,6 +181,17 @@ fn p4_retry_starts_with_new_state_and_old_jobs_find_none() {
 }
 
 #[test]
+fn p4_attempt_of_a_new_epoch_does_not_inherit_the_state_of_an_equal_sequence() {
+    let (earlier, later) = (create_tag(1, 0, 1), create_tag(2, 0, 1));
+    let mut fence = create_fence(earlier);
+    *fence.get_state(&earlier).unwrap().1 = 7;
+    fence
+        .install_live_attempts(create_live_attempts(1, later))
+        .unwrap();
+    assert_eq!(*fence.get_state(&later).unwrap().1, 0);
+}
+
+#[test]
 fn p5_flood_of_later_heights_leaves_room_for_the_next_block() {
     let mut fence = create_fence(create_tag(1, 0, 1));
     for height in 3..10_000 {

@@ -1,5 +1,5 @@
-//! One scenario for each rule of replication. It is the schedule that loses a block without that
-//! rule, and `benchmarks/mutations` has the mutation that removes the rule. All test P3.
+//! One scenario for each rule of replication. It is the schedule that the rule guards against, and
+//! `benchmarks/mutations` has the mutation that removes the rule, and names its test. All test P3.
 
 use kiroa_protocol::JobClass;
 use kiroa_simulator::{

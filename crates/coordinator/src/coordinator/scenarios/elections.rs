@@ -44,6 +44,33 @@ fn restored_sole_voter_does_not_elect_alone_after_an_increase_of_the_tolerance()
     }
 }
 
+/// Replica 1 could have lost its promise with its disk before replica 0 gave one.
+#[test]
+fn promise_counts_only_if_it_is_repeated_after_the_last_one_of_the_quorum() {
+    let mut fixture = Fixture::new("vv-");
+    fixture.run_milliseconds(1);
+    assert!((fixture.statuses.values()).all(|it| it.promised_epoch > EPOCH));
+    fixture.disconnected = [1].into();
+    fixture.run_milliseconds(1000);
+    assert_eq!(fixture.records.len(), 1);
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(1000);
+    assert!(fixture.is_active());
+}
+
+#[test]
+fn election_that_drops_a_logged_block_keeps_the_voters() {
+    let mut fixture = Fixture::new("vvv");
+    for index in 0..3 {
+        let status = fixture.statuses.get_mut(&get_node(0, index)).unwrap();
+        status.versions.push(create_report(&[1]));
+    }
+    fixture.run_milliseconds(1000);
+    let first_record = &fixture.records[1];
+    assert_eq!(first_record.required_height, 0);
+    assert_eq!(first_record.set, VoterSet::new(0..3));
+}
+
 #[test]
 fn election_admits_an_empty_voter_but_refuses_more_than_the_tolerance() {
     for (replicas, verified_count) in [("ue", 4), ("uue", 6), ("uee", 0), ("uuu-", 6)] {
