@@ -160,3 +160,18 @@ fn repeated_move_returns_its_own_successor_among_several_on_one_host() {
         }
     }
 }
+
+#[test]
+fn only_host_of_a_cluster_is_replaced_although_its_replicas_share_it() {
+    let (directory, cluster) = create_cluster("a", 3).unwrap();
+    let mut editor = ClusterEditor::open(directory.path()).unwrap();
+    let names = editor.replace_host("a", "b").unwrap();
+    let config = editor.commit_changes().unwrap().config;
+    assert!(names.keys().copied().eq(cluster.config.list_nodes()));
+    assert!(names.values().copied().eq(config.list_host_nodes("b")));
+
+    let (directory, _) = create_cluster("a b", 2).unwrap();
+    let mut editor = ClusterEditor::open(directory.path()).unwrap();
+    let error = editor.replace_host("a", "b").unwrap_err().to_string();
+    assert!(error.contains("never share a host"), "{error}");
+}
