@@ -10,6 +10,7 @@ use crate::fixture::{
     Fixture, Vector, assert_refused, create_command, encode_block_file, parse_lines,
     run_successfully, wait_until,
 };
+use crate::uploads::{create_replay, format_lineage_flag};
 
 const SCHEDULE: &str = "1,2@11";
 
@@ -161,4 +162,18 @@ fn shard_with_other_rules_for_a_committed_height_exits() {
     let output = assert_refused(&mut fixture.create_command("node --name shard-0"), cause);
     assert_eq!(output.status.code(), Some(78));
     submit_through(&fixture, 8);
+}
+
+#[test]
+fn replay_refuses_a_pending_schedule_that_the_chain_lacks() {
+    let fixture = start_cluster("--shards 1 --partitions 1");
+    publish_rules(&fixture, SCHEDULE);
+    let lineage_flag = format_lineage_flag(&fixture, &fixture.vector.blocks);
+    let file = encode_block_file(&fixture.vector.blocks);
+    for flags in ["--rules 1", ""] {
+        let flags = format!("{lineage_flag} {flags}");
+        let mut replay = create_replay(&fixture, &flags, &[&file]);
+        assert_refused(&mut replay, "will restart with the rules 1,2@11");
+    }
+    assert_eq!(fixture.get_status()["committed_height"], 0);
 }

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use kiroa_client::Client;
 use kiroa_ledger::{Ledger, Transaction, decode_timestamp};
-use kiroa_types::{Block, Hash, Rules, RulesDigest, Runtime};
+use kiroa_types::{Block, Hash, NodeId, Rules, RulesDigest, Runtime};
 
 use crate::commands::snapshot::Summary;
 
@@ -97,26 +98,52 @@ impl Target {
         Ok(())
     }
 
-    /// Fails if the cluster could execute a block above `committed_height` under other rules than the
-    /// chain's. Returns whether it has the ledger's rules 1 at every height, and nothing confirms that.
-    pub(super) async fn check_rules(&self, client: &Client, committed_height: u64) -> Result<bool> {
-        let runtime = client.get_runtime().await?;
+    /// Fails unless the schedule `rules` of `runtime_name` is the chain's above `committed_height`.
+    fn check_schedule(
+        &self,
+        runtime_name: &str,
+        rules: &Rules,
+        committed_height: u64,
+    ) -> Result<()> {
         let Some((height, trusted)) = self.rules else {
-            self.check_stated_rules(&runtime.rules, committed_height)?;
-            let is_default = runtime.name == Ledger.name() && runtime.rules == Rules::default();
-            return Ok(is_default && self.stated_rules.is_none());
+            return self.check_stated_rules(rules, committed_height);
         };
-        let own = runtime.rules.compute_digest(&runtime.name, height);
+        let own = rules.compute_digest(runtime_name, height);
         ensure!(
             own == trusted,
-            "the header file has rules version {} and rules hash {} at height {height}, but this cluster runs rules {} of {}, which give {} and {}",
+            "the header file has rules version {} and rules hash {} at height {height}, but this cluster runs rules {rules} of {runtime_name}, which give {} and {}",
             trusted.version,
             trusted.hash,
-            runtime.rules,
-            runtime.name,
             own.version,
             own.hash
         );
-        Ok(false)
+        Ok(())
     }
+
+    /// Fails if the cluster could execute a block above `committed_height` under other rules than the
+    /// chain's. Returns whether it has the ledger's rules 1 at every height, and nothing confirms that.
+    pub(super) async fn check_rules(&self, client: &Client, committed_height: u64) -> Result<bool> {
+        // A schedule that a restart applies between the two calls is then the running one.
+        let pending_schedules = list_pending_schedules(client).await;
+        let runtime = client.get_runtime().await?;
+        self.check_schedule(&runtime.name, &runtime.rules, committed_height)?;
+        for (node, rules) in pending_schedules {
+            (self.check_schedule(&runtime.name, &rules, committed_height))
+                .with_context(|| format!("{node} will restart with the rules {rules}"))?;
+        }
+        let is_default = runtime.name == Ledger.name() && runtime.rules == Rules::default();
+        Ok(is_default && self.rules.is_none() && self.stated_rules.is_none())
+    }
+}
+
+/// Lists the coordinators that have loaded another schedule than they run, each with that schedule.
+async fn list_pending_schedules(client: &Client) -> Vec<(NodeId, Rules)> {
+    let indexes = client.get_config().list_coordinators().into_iter();
+    let calls = indexes.map(NodeId::Coordinator).map(async |node| {
+        let samples = client.get_diagnostics(node, None).await.ok()?.samples;
+        let sample =
+            (samples.iter()).find(|it| it.name == "config_pending_rules" && it.value > 0)?;
+        Some((node, sample.labels.get("rules")?.parse().ok()?))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
 }
