@@ -13,8 +13,6 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The operator's tools
 
-- `replace-host` refuses a one-host cluster with three replicas, with `replicas never share a host` (seen once).
-- Without a coordinator, an export waits without a limit for a replica whose load hangs, and has no `--exclude`.
 - Not tried: real upgrades between protocols, migrations, systemd, host names, and S3 over TLS.
 
 ## After the fixes
@@ -25,13 +23,9 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## After the fixes to `61c90f66`
 
-- An empty replica that finished copying the old history during `kiroa recover` was not named by it, exited with status 78, and `cluster wait` failed (seen twice; a directed script did not repeat it).
-- `kiroa recover` exited with 0 without recovering in profile 25 of the recorder, seed 81024 (seen once). Probably no majority was killed, but `is_necessary` trusts the leader's status over its survey.
-- `replay` checks the running schedule, not a pending one. `check_attachment` omits detached children.
 - A small congestion window can delay the probes of a bulk connection by seconds after a pause.
 - An election does not wait again for a witness that returns within 2 s of the last wait for it.
 - Profile 15 of the recorder, seed 7214, went 10.9 s without a commit (seen once).
-- A recovery's rollback may be refused if its blocks are only in `salvage`, and may report a wrong root below a split's origin.
 
 ## Tests that became looser or narrower
 

@@ -10,7 +10,7 @@ use kiroa_types::NodeId;
 
 pub use self::{
     export::{ExportOptions, ExportSource},
-    procedure::{Recovery, is_elected, wait_for_leader},
+    procedure::{Recovery, StartedHistory, is_elected, wait_for_leader},
 };
 use crate::PlanError;
 

@@ -1,6 +1,6 @@
 //! The version that an export reads while no coordinator is active.
 
-use kiroa_types::{Header, QuorumBasis};
+use kiroa_types::Header;
 
 use crate::{Objection, PlanError, Survey, selection::Selection};
 
@@ -25,9 +25,7 @@ pub fn plan_export(survey: &Survey, max_height: u64) -> Result<ExportPlan, PlanE
     if height < max_height {
         objections.extend(selection.list_objections());
         // A replica stays verified after it has left the record, so only a quorum shows the height.
-        let partitions = 0..survey.count_partitions();
-        let bases = Vec::from_iter(partitions.map(|it| survey.classify_knowledge(it)));
-        if bases.iter().any(|&it| it != Some(QuorumBasis::Verified)) {
+        if !survey.has_verified_knowledge() {
             objections.extend(survey.list_silence_objections());
         }
         objections.extend(
@@ -36,8 +34,9 @@ pub fn plan_export(survey: &Survey, max_height: u64) -> Result<ExportPlan, PlanE
                 durable_height,
             }),
         );
-        let partitions = (0..).zip(bases).filter(|(_, basis)| basis.is_none());
-        objections.extend(partitions.map(|(partition, _)| Objection::NoQuorum(partition)));
+        let partitions =
+            (0..survey.count_partitions()).filter(|&it| survey.classify_knowledge(it).is_none());
+        objections.extend(partitions.map(Objection::NoQuorum));
     }
     Ok(ExportPlan {
         header: selection

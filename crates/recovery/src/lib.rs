@@ -14,7 +14,8 @@ mod survey;
 
 #[cfg(feature = "cluster")]
 pub use cluster::{
-    ExportOptions, ExportSource, Recovery, RecoveryError, is_elected, wait_for_leader,
+    ExportOptions, ExportSource, Recovery, RecoveryError, StartedHistory, is_elected,
+    wait_for_leader,
 };
 pub use error::{Objection, PlanError};
 pub use export_plan::{ExportPlan, plan_export};

@@ -72,7 +72,7 @@ pub fn plan_recovery(survey: &Survey, tolerance: u16) -> Result<Plan, PlanError>
             .iter_watermarks()
             .map(|(node, it)| (node, it.version.height)),
     );
-    undone_heights.retain(|node, _| survey.rollback_headers.contains_key(node));
+    undone_heights.retain(|node, _| survey.find_rollback_header(*node).is_some());
     let survey = &survey.apply_rollbacks();
     let selection = Selection::new(survey)?;
     let committed = selection.committed;

@@ -6,7 +6,7 @@ use kiroa_state_service::ReplicaEvidence;
 use kiroa_storage::CommittedHeader;
 use kiroa_types::{
     ClusterMembers, Header, HistoryId, LayoutPhase, MembershipRecord, NodeId, PartitionTarget,
-    QuorumBasis, RecordPosition, StateVersion, VoterAnswer,
+    QuorumBasis, RecordPosition, StateVersion, SubtreeRoot, VoterAnswer,
 };
 
 use crate::{Objection, Plan, PlanError};
@@ -175,6 +175,15 @@ impl Survey {
         voters
     }
 
+    /// Lists, with its incarnation, each replica of either layout that is no voter of `plan`.
+    pub fn list_unused_replicas(&self, plan: &Plan) -> Vec<(NodeId, u64)> {
+        let voters = plan.list_voters();
+        let replicas = self
+            .iter_all_replicas()
+            .map(|(node, it)| (node, it.incarnation));
+        replicas.filter(|it| !voters.contains(it)).collect()
+    }
+
     /// Records the answer of the state node `node`.
     ///
     /// The disk of an interrupted recovery still belongs to the surveyed history: its own was never
@@ -207,6 +216,13 @@ impl Survey {
         }
     }
 
+    /// Returns the header to which `node` can go back. A child of a split has no root for the old heights
+    /// that it has copied, so nothing could verify its state there (P1).
+    pub(crate) fn find_rollback_header(&self, node: NodeId) -> Option<CommittedHeader> {
+        let header = self.rollback_headers.get(&node).copied();
+        header.filter(|it| it.subtree_root != SubtreeRoot::UNKNOWN)
+    }
+
     /// Returns the survey as it will be after the rollbacks. The undone versions stay known.
     pub(crate) fn apply_rollbacks(&self) -> Self {
         let mut survey = self.clone();
@@ -215,7 +231,7 @@ impl Survey {
         let headers = highest.into_iter().flat_map(|it| &it.headers);
         (survey.older_headers).extend(headers.map(|it| (it.get_height(), it.header)));
         for (node, watermark) in self.iter_watermarks() {
-            if let Some(&committed) = self.rollback_headers.get(&node) {
+            if let Some(committed) = self.find_rollback_header(node) {
                 (survey.known_versions).push(KnownVersion::new(node, watermark.version));
                 survey.truncate_evidence(node, committed);
             }
@@ -357,6 +373,13 @@ impl Survey {
             false => self.classify_quorum(partition, is_attached)?,
         };
         (!self.lacks_successor_quorum()).then_some(basis)
+    }
+
+    /// Returns whether verified replicas have every commit of each partition, so that no other node
+    /// can know a later one.
+    pub(crate) fn has_verified_knowledge(&self) -> bool {
+        (0..self.count_partitions())
+            .all(|it| self.classify_knowledge(it) == Some(QuorumBasis::Verified))
     }
 
     /// Returns the basis if the replicas of `partition` that `is_counted` accepts are a quorum of its

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kiroa_client::{Client, ClientOptions};
 use kiroa_config::Cluster;
 use kiroa_recovery::{
-    Consent, Objection, Plan, Recovery, Survey, get_durable_height, wait_for_leader,
+    Consent, Objection, Plan, Recovery, StartedHistory, Survey, get_durable_height, wait_for_leader,
 };
 use kiroa_types::NodeId;
 
@@ -114,7 +114,7 @@ fn ask_for_confirmation(arguments: &Arguments, objections: &[Objection]) -> Resu
 fn write_next_steps(
     output: &mut impl Write,
     cluster: &Cluster,
-    survey: &Survey,
+    empty_replicas: &[NodeId],
     plan: &Plan,
     target_tolerance: u16,
 ) -> io::Result<()> {
@@ -129,9 +129,7 @@ fn write_next_steps(
     absent_nodes.retain(|&node| {
         matches!(node, NodeId::State { .. })
             && voters.iter().all(|&(voter, _)| voter != node)
-            && survey
-                .find_evidence(node)
-                .is_none_or(|it| !it.headers.is_empty())
+            && !empty_replicas.contains(&node)
     });
     if !absent_nodes.is_empty() {
         let names = join_items(absent_nodes, ", ");
@@ -155,7 +153,7 @@ fn write_next_steps(
 
 /// Fails with the operator's steps if a recovery has left replicas outside the surveyed history.
 fn check_attachment(survey: &Survey) -> Result<()> {
-    let steps = Vec::from_iter(survey.iter_replicas().filter_map(|(node, evidence)| {
+    let steps = Vec::from_iter(survey.iter_all_replicas().filter_map(|(node, evidence)| {
         if evidence.history_id != survey.history_id() {
             Some(format!("restart {node} with an empty data directory"))
         } else {
@@ -234,7 +232,11 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     };
     let result = recovery.start_history(&plan, consent).await;
     let shown_objections = plan.objections;
-    let (history_id, plan) = result.context("the recovery has not finished; run it again")?;
+    let StartedHistory {
+        history_id,
+        plan,
+        empty_replicas,
+    } = result.context("the recovery has not finished; run it again")?;
     for objection in &plan.objections {
         if !shown_objections.contains(objection) {
             writeln!(output, "warning: {objection}")?;
@@ -243,7 +245,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let height = plan.header.version.height;
     writeln!(output, "History {history_id} starts at height {height}.")?;
     let cluster = Cluster::open(directory)?;
-    write_next_steps(output, &cluster, &survey, &plan, target_tolerance)?;
+    write_next_steps(output, &cluster, &empty_replicas, &plan, target_tolerance)?;
     // No coordinator can lead before the operator has copied the bundles.
     if cluster.has_host_bundles() {
         return Ok(());

@@ -27,8 +27,8 @@ use self::{
 };
 use super::procedure::is_elected;
 use super::surveyor::{
-    EVIDENCE_TIMEOUT, POLL_INTERVAL, Surveyor, add_older_headers, fetch_headers,
-    find_current_layout, request_piece, send_recovery_request,
+    EVIDENCE_TIMEOUT, POLL_INTERVAL, Purpose, Surveyor, add_older_headers, fetch_headers,
+    find_current_layout, find_salvaged_height, request_piece, send_recovery_request,
 };
 use crate::{Objection, PlanError, Survey, get_durable_height, plan_export};
 
@@ -239,40 +239,16 @@ impl ExportSource {
         ReplicaHeights(answers.into_iter().flatten().collect())
     }
 
-    /// Extends `range`, down to `min_height` at most, by the consecutive intact blocks that a repair
-    /// has left before the log of `node`. Only a read shows whether such a block is intact.
-    async fn add_salvaged_blocks(&self, node: NodeId, range: &mut HeightRange, min_height: u64) {
-        let (mut lowest_height, mut checked_height) = (min_height, min_height);
-        while checked_height < range.lowest_height {
-            let request = TransferRequest::Blocks {
-                first_height: checked_height + 1,
-                last_height: range.lowest_height,
-                should_hold_log: false,
-            };
-            let Ok(TransferPiece::Blocks {
-                retained_height,
-                blocks,
-                ..
-            }) = self.request_piece(node, request).await
-            else {
-                return;
-            };
-            checked_height += blocks.len() as u64;
-            if blocks.is_empty() {
-                checked_height = retained_height.saturating_sub(1).max(checked_height + 1);
-                lowest_height = checked_height;
-            }
-        }
-        range.lowest_height = range.lowest_height.min(lowest_height);
-    }
-
     /// Fails if, in an exported partition, no replica that answers retains the blocks after `height`.
     pub fn check_retention(&self, height: u64) -> Result<(), String> {
         let mut heights = self.collect_heights(self.options.timeout);
         let calls = (heights.0.iter_mut())
             .filter(|((partition, _), _)| self.options.partitions.contains(partition))
-            .map(|(&(partition, replica), range)| {
-                self.add_salvaged_blocks(NodeId::State { partition, replica }, range, height)
+            .map(async |(&(partition, replica), range)| {
+                let node = NodeId::State { partition, replica };
+                let fetch_piece = async |request| self.request_piece(node, request).await;
+                range.lowest_height =
+                    find_salvaged_height(fetch_piece, range.lowest_height, height).await;
             });
         self.runtime.block_on(join_all(calls));
         match heights.find_lowest_height(&self.options.partitions, height) {
@@ -334,12 +310,14 @@ impl ExportSource {
             client: &self.client,
             excluded_nodes: &[],
             timeout: self.options.timeout,
-            is_majority_awaited: false,
+            purpose: Purpose::Export,
         };
         let mut reported_nodes = BTreeSet::new();
         let report_wait = |loading_node: Option<NodeId>| {
             if let Some(node) = loading_node.filter(|&node| reported_nodes.insert(node)) {
-                (self.options.report_line)(&format!("waiting until {node} has loaded its disk"));
+                (self.options.report_line)(&format!(
+                    "waiting until {node} has loaded its disk; stop it to leave it out"
+                ));
             }
         };
         let mut survey = surveyor

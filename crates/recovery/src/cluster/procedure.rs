@@ -6,13 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use kiroa_client::{ApiError, Client, ClientError, ClientOptions};
 use kiroa_config::ClusterEditor;
+use kiroa_protocol::api::ClusterStatus;
 use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
-use super::surveyor::{POLL_INTERVAL, Surveyor, add_rollback_headers, send_recovery_request};
+use super::surveyor::{
+    EVIDENCE_TIMEOUT, POLL_INTERVAL, Purpose, Surveyor, add_rollback_headers, send_recovery_request,
+};
 use crate::{
     Consent, CopyProgress, Plan, PlanError, RecoveryError, Survey, find_blocked_copy, is_installed,
     plan_recovery,
@@ -27,6 +30,16 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Time in which a source repairs a segment after a transient read error, or from another source.
 const DAMAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The result of [`Recovery::start_history`].
+pub struct StartedHistory {
+    /// The id of the new history.
+    pub history_id: HistoryId,
+    /// The executed plan.
+    pub plan: Plan,
+    /// The replicas beside its voters that have no state of the old history, and need no operator.
+    pub empty_replicas: Vec<NodeId>,
+}
 
 /// The recovery of the history that a cluster directory names.
 pub struct Recovery {
@@ -66,7 +79,7 @@ impl Recovery {
             client: &self.client,
             excluded_nodes: &self.excluded_nodes,
             timeout,
-            is_majority_awaited: true,
+            purpose: Purpose::Recovery,
         };
         let mut survey = surveyor.survey_cluster(report_wait).await?;
         add_rollback_headers(&self.client, &mut survey).await;
@@ -108,7 +121,11 @@ impl Recovery {
         };
         match has_quorums {
             // The coordinator may reach replicas that this process does not.
-            false => is_interrupted || status.problem.is_some_and(|it| prevents_election(&it)),
+            false => {
+                is_interrupted
+                    || status.problem.as_ref().is_some_and(prevents_election)
+                    || !has_majorities(&status)
+            }
             true => {
                 wait_for_leader(&self.client).await.is_err() && (is_interrupted || has_objections())
             }
@@ -123,12 +140,16 @@ impl Recovery {
         send_recovery_request(&self.client, node, &request, STEP_TIMEOUT).await
     }
 
-    /// Returns a plan whose voters were all detached when they gave their evidence.
+    /// Returns a survey in which the voters of its plan were all detached, and that plan.
+    ///
+    /// The other replicas have also left the coordinators by then, but their disks are not awaited. A
+    /// stalled one could otherwise resume and commit, and an empty one could copy the old history.
     async fn detach_voters(
         &self,
         confirmed: &Plan,
         consent: Consent,
-    ) -> Result<Plan, RecoveryError> {
+    ) -> Result<(Survey, Plan), RecoveryError> {
+        let mut notified_replicas = Vec::new();
         loop {
             let survey = self.run_survey(Duration::ZERO, |_| {}).await?;
             let plan = self.create_plan(&survey)?;
@@ -136,15 +157,32 @@ impl Recovery {
                 return Err(RecoveryError::Changed(change));
             }
             let voters = survey.list_attached_replicas(&plan);
-            if voters.is_empty() {
-                return Ok(plan);
+            let mut others = survey.list_unused_replicas(&plan);
+            others.retain(|it| !notified_replicas.contains(it));
+            if voters.is_empty() && others.is_empty() {
+                return Ok((survey, plan));
             }
+            let answers = self.request_detachments(others).await;
+            notified_replicas.extend(answers.iter().map(|(node, it)| (*node, it.incarnation)));
             try_join_all(voters.into_iter().map(|(node, incarnation)| {
                 self.send_request(node, RecoveryRequest::Detach { incarnation })
             }))
             .await?;
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Asks each incarnation in `replicas` to detach, and returns the answers that arrive in time.
+    async fn request_detachments(
+        &self,
+        replicas: Vec<(NodeId, u64)>,
+    ) -> Vec<(NodeId, ReplicaEvidence)> {
+        let calls = replicas.into_iter().map(async |(node, incarnation)| {
+            let request = RecoveryRequest::Detach { incarnation };
+            let call = send_recovery_request(&self.client, node, &request, EVIDENCE_TIMEOUT);
+            Some((node, call.await.ok()?))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
     }
 
     /// Repeats `installations` until all have finished. A copy of a large state can take any time,
@@ -205,18 +243,17 @@ impl Recovery {
         Ok(())
     }
 
-    /// Installs a new history, and then writes its id to `cluster.toml` and the bundles. Returns that
-    /// id and the executed plan, which has at least the blocks of `confirmed`, and only objections
-    /// that `consent` covers.
+    /// Installs a new history, and then writes its id to `cluster.toml` and the bundles. The executed
+    /// plan has at least the blocks of `confirmed`, and only objections that `consent` covers.
     ///
     /// After a failure or an interruption, replicas may be detached until a repetition succeeds.
     pub async fn start_history(
         self,
         confirmed: &Plan,
         consent: Consent,
-    ) -> Result<(HistoryId, Plan), RecoveryError> {
+    ) -> Result<StartedHistory, RecoveryError> {
         let mut editor = self.open_editor()?;
-        let plan = self.detach_voters(confirmed, consent).await?;
+        let (survey, plan) = self.detach_voters(confirmed, consent).await?;
         let history_id = self.client.history_id().derive_child(rand::random());
         // Each stage repeats the earlier ones, so that it notices the loss of a source.
         let mut installations = Vec::new();
@@ -224,9 +261,21 @@ impl Recovery {
             installations.extend(stage);
             self.install_history(&installations).await?;
         }
+        // A write that was in progress during the survey may have completed a copy.
+        let answers = self
+            .request_detachments(survey.list_unused_replicas(&plan))
+            .await;
+        let empty_replicas = Vec::from_iter(answers.into_iter().filter_map(|(node, evidence)| {
+            let is_empty = evidence.is_detached && evidence.headers.is_empty();
+            (is_empty && survey.find_evidence(node).is_some()).then_some(node)
+        }));
         editor.start_history(history_id, plan.get_min_tolerance());
         editor.commit_changes()?;
-        Ok((history_id, plan))
+        Ok(StartedHistory {
+            history_id,
+            plan,
+            empty_replicas,
+        })
     }
 }
 
@@ -241,8 +290,19 @@ fn prevents_election(problem: &ApiError) -> bool {
     )
 }
 
+/// Returns whether a majority of each partition answers the coordinator with `status` and makes progress.
+/// Its `problem` does not show that, because a stalled block or a missing shard precedes a hung disk there.
+fn has_majorities(status: &ClusterStatus) -> bool {
+    (0..).zip(&status.partitions).all(|(partition, summary)| {
+        summary.record.has_majority(|replica| {
+            let node = NodeId::State { partition, replica };
+            (status.replicas.iter()).any(|it| it.node == node && it.standing.is_some())
+        })
+    })
+}
+
 /// Returns whether the coordinator with `status` leads with a majority of every partition.
-pub fn is_elected(status: &kiroa_protocol::api::ClusterStatus) -> bool {
+pub fn is_elected(status: &ClusterStatus) -> bool {
     status.is_active && !status.problem.as_ref().is_some_and(prevents_election)
 }
 

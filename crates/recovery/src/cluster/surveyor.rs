@@ -207,7 +207,38 @@ pub(super) async fn add_older_headers(client: &Client, survey: &mut Survey) {
     }
 }
 
-/// Fills [`Survey::rollback_headers`] for the replicas whose logs have every block to undo.
+/// Returns the lowest height, `min_height` at least, that a replica can go back to from `log_height` with
+/// the consecutive blocks that a repair has left before its log. Only a read shows whether one is intact.
+pub(super) async fn find_salvaged_height(
+    fetch_piece: impl AsyncFn(TransferRequest) -> Result<TransferPiece, ClientError>,
+    log_height: u64,
+    min_height: u64,
+) -> u64 {
+    let (mut lowest_height, mut checked_height) = (min_height, min_height);
+    while checked_height < log_height {
+        let request = TransferRequest::Blocks {
+            first_height: checked_height + 1,
+            last_height: log_height,
+            should_hold_log: false,
+        };
+        let Ok(TransferPiece::Blocks {
+            retained_height,
+            blocks,
+            ..
+        }) = fetch_piece(request).await
+        else {
+            return log_height;
+        };
+        checked_height += blocks.len() as u64;
+        if blocks.is_empty() {
+            checked_height = retained_height.saturating_sub(1).max(checked_height + 1);
+            lowest_height = checked_height;
+        }
+    }
+    log_height.min(lowest_height)
+}
+
+/// Fills [`Survey::rollback_headers`] for the replicas that retain every block to undo.
 pub(super) async fn add_rollback_headers(client: &Client, survey: &mut Survey) {
     // A replica of an earlier release has no rollback.
     let height = find_rollback_height(survey).filter(|_| client.get_config().protocol_version >= 7);
@@ -222,12 +253,28 @@ pub(super) async fn add_rollback_headers(client: &Client, survey: &mut Survey) {
             last_height: 0,
             should_hold_log: false,
         };
-        let piece = request_piece(client, node, request, true).await.ok()?;
+        let fetch_piece = async |request| request_piece(client, node, request, true).await;
+        let TransferPiece::Blocks {
+            retained_height, ..
+        } = fetch_piece(request).await.ok()?
+        else {
+            return None;
+        };
         let committed = *fetch_headers(client, node, height).await.first()?;
-        matches!(piece, TransferPiece::Blocks { retained_height, .. } if retained_height <= height + 1)
+        let log_height = retained_height.saturating_sub(1);
+        (find_salvaged_height(fetch_piece, log_height, height).await <= height)
             .then_some((node, committed))
     });
     survey.rollback_headers = join_all(calls).await.into_iter().flatten().collect();
+}
+
+/// What a survey is for, which decides the replicas that it waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// Needs a majority of each partition, and every replica that can be a voter of the new history.
+    Recovery,
+    /// Needs one replica of each partition with a state, and any that may have later blocks.
+    Export,
 }
 
 /// Surveys a cluster whose replicas may be starting.
@@ -235,10 +282,9 @@ pub(super) struct Surveyor<'a> {
     pub(super) client: &'a Client,
     pub(super) excluded_nodes: &'a [NodeId],
     /// Limit on the wait for enough replicas. One that loads its disk may have later blocks than its
-    /// peers, and a large state takes minutes, so that wait has no limit.
+    /// peers, and a large state takes minutes, so that wait has no limit while the `purpose` needs it.
     pub(super) timeout: Duration,
-    /// Whether a partition needs a majority of its replicas, or only one with a state.
-    pub(super) is_majority_awaited: bool,
+    pub(super) purpose: Purpose,
 }
 
 impl Surveyor<'_> {
@@ -257,7 +303,16 @@ impl Surveyor<'_> {
             });
             let mut partitions = 0..survey.partitions().len() as u16;
             let is_complete = partitions.all(|it| self.has_enough_replicas(&survey, it, elapsed));
-            if loading_node.is_none() && (is_complete || start.elapsed() >= self.timeout) {
+            let is_timed_out = start.elapsed() >= self.timeout;
+            let is_finished = match loading_node {
+                None => is_complete || is_timed_out,
+                Some(_) => {
+                    is_timed_out
+                        && self.purpose == Purpose::Export
+                        && survey.has_verified_knowledge()
+                }
+            };
+            if is_finished {
                 add_older_headers(self.client, &mut survey).await;
                 return Ok(survey);
             }
@@ -283,7 +338,7 @@ impl Surveyor<'_> {
         });
         let answer_count = voters.iter().filter(|it| answers.contains_key(it)).count();
         let has_state = answers.values().any(|it| !it.headers.is_empty());
-        let lacks_majority = self.is_majority_awaited && 2 * answer_count <= voters.len();
+        let lacks_majority = self.purpose == Purpose::Recovery && 2 * answer_count <= voters.len();
         answer_count == voters.len() || (elapsed >= STARTUP_GRACE && has_state && !lacks_majority)
     }
 }

@@ -474,3 +474,27 @@ fn copy_is_stalled_after_20_seconds_without_a_received_byte_or_a_write() {
         assert_eq!(result.is_err(), is_stalled, "second {second}");
     }
 }
+
+/// A child of a split has no root for the old heights that it has copied.
+#[test]
+fn replica_without_its_root_at_the_rollback_height_cannot_undo_commits() {
+    let create_plan = |roots: [SubtreeRoot; 2]| {
+        let mut logs = [(); 2].map(|()| create_log(1, "abc", 3));
+        (0..2).for_each(|index| logs[index].headers[1].subtree_root = roots[index]);
+        let mut survey = create_survey(&[&logs, &[create_log(1, "a", 1)]]);
+        for (replica, log) in (0..).zip(&logs) {
+            (survey.rollback_headers).insert(name_replica(0, replica), log.headers[1]);
+        }
+        plan_recovery(&survey, 1)
+    };
+    let result = create_plan([SubtreeRoot::UNKNOWN; 2]);
+    assert!(
+        matches!(result, Err(PlanError::StalePartition { height: 1, .. })),
+        "{result:?}"
+    );
+    let result = create_plan([SubtreeRoot::UNKNOWN, SubtreeRoot::Empty]);
+    assert!(
+        matches!(result, Err(PlanError::StalePartition { node, .. }) if node == name_replica(0, 0)),
+        "{result:?}"
+    );
+}

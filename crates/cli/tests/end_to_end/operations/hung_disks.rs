@@ -146,3 +146,45 @@ fn status_counts_no_voter_whose_disk_hangs() {
             && String::from_utf8_lossy(&text).contains("state-0-2 answers, but makes no progress")
     });
 }
+
+#[test]
+fn recover_finds_no_quorum_while_a_block_waits_for_two_hung_disks() {
+    let mut fixture = Fixture::create("tiny", &format_layout(3));
+    let _processes = fixture.start_with_faulty_disks(2);
+    fixture.submit_prefix(1);
+    (0..2).for_each(|replica| fixture.start_hang(replica, SYNCS));
+    let mut submit = fixture.start_piped_submit();
+    submit.write_bytes(fixture.vector.blocks[1].as_bytes());
+    wait_until("the leader reports a stall and two hung disks", || {
+        let status = fixture.poll_status();
+        let standings = [0, 1].map(|index| &status["replicas"][index]["standing"]);
+        fixture.read_metric(NodeId::Coordinator(0), "coordinator_stalled") == Some(1)
+            && standings.iter().all(|it| *it != "voting")
+    });
+    // Without an answer on its input, the command ends after it has shown the plan.
+    let mut recover = fixture.create_command("recover");
+    let output = assert_refused(&mut recover, "nothing was changed");
+    assert!(!String::from_utf8_lossy(&output.stdout).contains("every partition has a quorum"));
+    let output = run_successfully(&mut fixture.create_command("recover --yes"));
+    assert!(String::from_utf8_lossy(&output).contains("directories: state-0-0, state-0-1."));
+}
+
+#[test]
+fn export_from_a_verified_quorum_stops_waiting_for_a_hung_load() {
+    let mut fixture = Fixture::create("tiny", &format_layout(3));
+    let (library, processes) = fixture.start_with_faulty_disks(1);
+    fixture.submit_prefix(2);
+    wait_until("a replica knows the commit", || {
+        fixture.read_metric(get_replica(1), "committed_height") == Some(2)
+    });
+    drop(processes);
+    fixture.start_hang(0, SYNCS);
+    let _process = fixture.start_on_faulty_disk(0, &library);
+    wait_until("the replica is loading", || {
+        fixture.poll_status()["replicas"][0]["standing"] == "loading"
+    });
+    fixture.wait_for_voters(&[1, 2]);
+    (fixture.supervisor.kill_node(NodeId::Coordinator(0))).unwrap();
+    let exported = crate::snapshot::ExportedFile::export_with(&fixture, "--timeout 10s");
+    assert_eq!(exported.get_height(), 2);
+}

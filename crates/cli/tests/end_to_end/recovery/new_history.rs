@@ -9,6 +9,7 @@ use kiroa_api::proto::{RecoverRequest, state_client::StateClient};
 use kiroa_client::{ApiError, ClientError};
 use kiroa_config::{Cluster, ClusterConfig};
 use kiroa_node::STARTUP_EXIT_CODE;
+use kiroa_protocol::VotingStatus;
 use kiroa_recovery::{Survey, plan_recovery};
 use kiroa_state_service::{RecoveryRequest, ReplicaEvidence};
 use kiroa_types::NodeId;
@@ -452,4 +453,47 @@ fn up_restarts_the_parent_of_a_split_once_it_is_empty() {
     wait_until("the parent has copied a state", || {
         fixture.read_metric(REPLICAS[2], "committed_height") == Some(4)
     });
+}
+
+#[test]
+fn recover_names_a_detached_child_of_a_split() {
+    let fixture = Fixture::start("dense", REPLICATED);
+    fixture.submit_prefix(3);
+    // The other children do not run, so the split stays in progress.
+    run_successfully(&mut fixture.create_command("cluster split"));
+    let child = name_replica(0, 1000);
+    let _process = start_node_from(&fixture.cluster.directory, child);
+    let evidence = fixture.run_step(child, &RecoveryRequest::GetEvidence, |it| {
+        it.voting_status != VotingStatus::Loading
+    });
+    let incarnation = evidence.incarnation;
+    let step = RecoveryRequest::Detach { incarnation };
+    fixture.run_step(child, &step, |it| it.is_detached);
+    let mut recover = fixture.create_command("recover --yes");
+    assert_refused(&mut recover, "restart state-0-1000");
+}
+
+/// It could otherwise copy the old history until its host gets the bundle, and exit with it.
+#[test]
+fn recovery_detaches_an_empty_replica_that_it_does_not_name() {
+    let host = format!("127.{}.0.1", rand::random_range(1..255));
+    let layout = format!("--shards 1 --partitions 2 --replicas 3 --hosts {host}");
+    let fixture = Fixture::create("dense", &layout);
+    let bundle = fixture.cluster.directory.join("bundles/hosts").join(host);
+    let copy = fixture.directory.path().join("host");
+    run_successfully(Command::new("cp").arg("-a").arg(&bundle).arg(&copy));
+    let empty_node = name_replica(1, 2);
+    fs::remove_dir_all(copy.join("data").join(empty_node.to_string())).unwrap();
+    // Without a coordinator, the empty replica starts no copy.
+    let mut nodes = fixture.read_config().list_state_nodes();
+    nodes.retain(|&node| node != REPLICAS[2]);
+    let _processes = Vec::from_iter(nodes.iter().map(|&it| start_node_from(&copy, it)));
+    for node in nodes {
+        fixture.run_step(node, &RecoveryRequest::GetEvidence, |_| true);
+    }
+    let output = run_successfully(&mut fixture.create_command("recover --yes"));
+    let output = String::from_utf8_lossy(&output);
+    assert!(output.contains("directories: state-0-2.\n"), "{output}");
+    let evidence = fixture.send_step(empty_node, &RecoveryRequest::GetEvidence);
+    assert!(evidence.is_some_and(|it| it.is_detached && it.headers.is_empty()));
 }

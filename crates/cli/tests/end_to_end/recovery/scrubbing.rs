@@ -200,3 +200,29 @@ fn sole_replica_keeps_a_deleted_current_segment_through_a_crash_after_the_next_b
     fixture.start_all_nodes();
     fixture.assert_height(8);
 }
+
+#[test]
+fn recovery_undoes_the_commits_that_a_repair_of_the_log_has_salvaged() {
+    let layout = format!("--shards 1 --partitions 2 {SHORT_PASSES}");
+    let mut fixture = Fixture::start("dense", &layout);
+    let [node, stale_node] = [0, 1].map(|partition| name_replica(partition, 0));
+    // Separate frames keep the damage from reaching another block.
+    for height in [1, 2, 4] {
+        fixture.submit_prefix(height);
+        fixture.wait_for_logged_header(node, height);
+    }
+    fixture.wait_for_logged_header(stale_node, 4);
+    let old_files = fixture.stop_and_read_files(stale_node);
+    fixture.supervisor.start_node(stale_node).unwrap();
+    fixture.submit_prefix(8);
+    fixture.wait_for_logged_header(node, 8);
+    fixture.corrupt_block(node, 2);
+    // A running shard would still deliver its queued outputs to the old disk.
+    fixture.supervisor.kill_node(NodeId::Shard(0)).unwrap();
+    fixture.restart_with_files(stale_node, &old_files);
+    fixture.supervisor.start_node(NodeId::Shard(0)).unwrap();
+    fixture.wait_for_refusal("state-1-0");
+    fixture.recover_cluster("--accept-data-loss");
+    fixture.assert_height(4);
+    fixture.submit_prefix(10);
+}
