@@ -39,6 +39,8 @@ struct CheckedState {
 pub(super) struct SyncedLog {
     pub(super) record: Option<MembershipRecord>,
     committed_height: u64,
+    /// The height of the first retained block.
+    first_height: u64,
     /// The versions above `committed_height`, with their builds.
     blocks: Vec<(StateVersion, Vec<BuildId>)>,
 }
@@ -135,6 +137,7 @@ impl Checker {
                 Ok(SyncedLog {
                     record: recovered.record,
                     committed_height: recovered.committed.get_height(),
+                    first_height: recovered.storage.get_block_heights().start,
                     blocks: recovered
                         .uncommitted
                         .into_iter()
@@ -144,6 +147,11 @@ impl Checker {
             }
             result => Err(format!("{:?}", result.err())),
         }
+    }
+
+    /// Returns whether the log of `node` has every block above `height`.
+    pub(crate) fn can_undo_commits(&self, node: NodeId, height: u64) -> bool {
+        (self.read_synced_log(node)).is_ok_and(|log| log.first_height <= height + 1)
     }
 
     /// Records the builds that all installed logs have for their blocks. No replica has reported those,

@@ -7,7 +7,9 @@ use std::{
 };
 
 use kiroa_protocol::{RequestId, Timestamp, VotingStatus};
-use kiroa_recovery::{Objection, Plan, Survey, find_blocked_copy, plan_recovery};
+use kiroa_recovery::{
+    Objection, Plan, Survey, find_blocked_copy, find_rollback_height, plan_recovery,
+};
 use kiroa_state_service::{Installation, RecoveryRequest, ReplicaEvidence};
 use kiroa_types::{HistoryId, NodeId};
 
@@ -203,6 +205,20 @@ impl World<'_> {
                 .map(|height| (height, headers[height as usize]))
                 .collect();
         }
+        // A rollback needs protocol 7. Beyond the tolerance, a run may end with the refusal instead.
+        if self.now >= self.scenario.finalization_time
+            && !self.checker.is_beyond_tolerance
+            && let Some(height) = find_rollback_height(&survey)
+        {
+            let find_header = |(node, evidence): (NodeId, &ReplicaEvidence)| {
+                let (_, earlier_headers) = evidence.headers.split_last()?;
+                let header = earlier_headers
+                    .iter()
+                    .find(|it| it.get_height() == height)?;
+                (self.checker.can_undo_commits(node, height)).then_some((node, *header))
+            };
+            survey.rollback_headers = survey.iter_replicas().filter_map(find_header).collect();
+        }
         Some(survey)
     }
 
@@ -229,6 +245,9 @@ impl World<'_> {
         self.recovery.may_lose_commits |= !self.checker.does_cover_commits(&nodes);
         self.recovery.has_objected_to_children |=
             (plan.objections.iter()).any(|it| matches!(it, Objection::AbsentChild(_)));
+        if !survey.rollback_headers.is_empty() {
+            self.checker.coverage.count_event("recovery.rollback");
+        }
         let random_bytes = u128::from(self.random.draw_u64()).to_le_bytes();
         let history_id = self
             .get_latest_revision()

@@ -187,3 +187,24 @@ fn p3_disk_copied_during_an_installation_returns_as_an_old_disk() {
     }
     assert_counters_occur(&coverage, &["check.interim_record"]);
 }
+
+/// The recovery reaches only a lagging replica of partition 0. Wherever it is interrupted, its repetition
+/// also reaches the replicas that have committed more, while partition 1 may have given those blocks up.
+#[test]
+fn recovery_undoes_commits_also_if_it_is_interrupted_and_repeated() {
+    let [first, lagging, last] = [0, 1, 2].map(|replica| name_replica(0, replica));
+    let reached_nodes = NodeSet::Complement(NodeSet::from([first, last]).into());
+    let mut coverage = Coverage::default();
+    for end in (370..=410).step_by(10) {
+        let faults = vec![
+            create_fault(100..600, lagging, FaultKind::isolate_nodes()),
+            create_fault(300..600, NodeSet::Coordinators, POWER_LOSS),
+            create_fault(350..end, reached_nodes.clone(), FaultKind::Recover),
+        ];
+        let mut scenario = build_scenario(build_topology(1, 1, 2, 3), millis(600), faults);
+        let storage = &mut scenario.options.replica.storage;
+        (storage.retained_block_count, storage.max_retained_bytes) = (1024, 1 << 30);
+        coverage.merge_counts(assert_scenario_passes(scenario, &[]));
+    }
+    assert_counters_occur(&coverage, &["recovery.rollback", "recovery.interrupted"]);
+}
