@@ -9,4 +9,4 @@
 - **Test.** `leader_with_an_older_revision_demotes_and_promotes_and_keeps_the_revision`, `leader_with_an_older_revision_demotes_no_voter_whose_address_it_lacks`.
 - **Limit.** With two or four replicas, a demoted one votes again only under the current file, because the record does not have the target's size.
 - **Open.** A successor whose address the leader lacks gets no blocks. If the other replica with the current file is then lost, its only source lacks that address too, and no election ends. `71430b70` has this too.
-  Such a leader could hand over to a standby with the record's revision; that was not tried. `older_leader_stops_commits_without_one_replica.py` is expected to fail.
+  Such a leader now [hands over](outdated-leader-keeps-its-role.md) if a standby has the change.

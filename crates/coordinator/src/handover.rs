@@ -3,6 +3,9 @@
 //! The scheduler wakes a sleeping thread promptly even beside busy programs, so heartbeats do not
 //! show such a shortage. The leader and its standbys therefore run the same job at the same time,
 //! which is about as long as their work for a block. Equally busy machines take equally long.
+//!
+//! A leader is *outdated* if its `cluster.toml` lacks a voter, which then gets no blocks. No outdated
+//! standby answers a probe, so any that does wins the comparison.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -67,6 +70,7 @@ struct Successor {
 /// The state of one epoch.
 #[derive(Default)]
 struct Evidence {
+    is_outdated: bool,
     hash_count: u32,
     /// Whether each recent plan took over half of the noise floor.
     plan_samples: SampleHistory,
@@ -106,6 +110,10 @@ impl HandoverPolicy {
         self.evidence = Evidence::default();
     }
 
+    pub(crate) fn set_outdated(&mut self, is_outdated: bool) {
+        self.evidence.is_outdated = is_outdated;
+    }
+
     /// Records that the plan of a block of `transaction_count` took `duration`.
     pub(crate) fn record_plan(
         &mut self,
@@ -128,7 +136,7 @@ impl HandoverPolicy {
 
     fn record_promptness(&mut self) {
         self.evidence.prompt_count = self.evidence.prompt_count.saturating_add(1);
-        if self.evidence.prompt_count >= MIN_WIN_COUNT {
+        if self.evidence.prompt_count >= MIN_WIN_COUNT && !self.evidence.is_outdated {
             self.backoff.reset();
             self.next_handover_at = Timestamp::ZERO;
         }
@@ -168,7 +176,8 @@ impl HandoverPolicy {
             fastest_standby = ?standby_samples.values().map(|it| it.job_duration).min(),
             "compared the coordinators' processors"
         );
-        let winners = (standby_samples.iter()).filter(|(_, it)| own_sample.is_slower_than(**it));
+        let winners = (standby_samples.iter())
+            .filter(|(_, it)| evidence.is_outdated || own_sample.is_slower_than(**it));
         let count_win = |(&id, _)| (id, evidence.win_counts.get(&id).map_or(1, |it| it + 1));
         evidence.win_counts = winners.map(count_win).collect();
         if evidence.win_counts.is_empty() {
@@ -204,6 +213,8 @@ impl HandoverPolicy {
             now >= evidence.next_routine_at
                 && pending_count <= MAX_PENDING_BLOCKS * usize::from(has_waited)
         });
+        let is_routine_due =
+            is_routine_due || (evidence.is_outdated && now >= evidence.next_routine_at);
         if evidence.comparison.is_some()
             || evidence.successor.is_some()
             || (evidence.win_counts.is_empty() && !is_routine_due)
@@ -220,7 +231,7 @@ impl HandoverPolicy {
             standby_samples: BTreeMap::new(),
         });
         self.probe_count += 1;
-        Some((id, evidence.hash_count))
+        Some((id, evidence.hash_count * u32::from(!evidence.is_outdated)))
     }
 
     /// Returns the standby that must be asked to take over now. The election fits between two paced
@@ -331,6 +342,34 @@ mod tests {
                 policy.poll_probe(Timestamp::ZERO, 0, 0, || id).is_some()
             });
         assert_eq!(has_probe, [false, false, true, true]);
+    }
+
+    #[test]
+    fn outdated_leader_hands_over_to_a_slower_standby_under_a_backlog_and_backs_off() {
+        let (mut policy, mut times) = (HandoverPolicy::default(), Vec::new());
+        for sequence in (0..60_000).step_by(50) {
+            let now = Duration::from_millis(sequence);
+            let id = HeartbeatId {
+                incarnation: 0,
+                sequence,
+            };
+            policy.set_outdated(true);
+            policy.record_plan(now, Duration::ZERO, 1);
+            if policy.poll_probe(now, 0, 100, || id).is_some() {
+                for (standby, duration) in [(None, Duration::ZERO), (Some(1), TIMING.noise_floor)] {
+                    let sample = ProbeSample {
+                        job_duration: duration,
+                        latency: duration,
+                    };
+                    policy.record_sample(id, standby, sample);
+                }
+            }
+            if policy.poll_successor(now, 0, || false).is_some() {
+                times.push(sequence);
+                policy.clear_evidence();
+            }
+        }
+        assert!(times[0] < 2000 && times.len() <= 4, "{times:?}");
     }
 
     #[test]

@@ -114,7 +114,7 @@ impl Coordinator {
             forwarded_slices = self.requests.forwarded_run_count(), "Runs passed on to shards before their block was complete, or for a sender.";
             elections = self.election.election_count(), "Elections that this coordinator started.";
             processor_probes = self.handover.get_probe_count(), "Comparisons of this leader's processor with those of the standbys.";
-            handovers = self.handover.get_handover_count(), "Times that this leader was short of processor time, and asked a standby to take over.";
+            handovers = self.handover.get_handover_count(), "Times that this leader was short of processor time or lacked a voter, and asked a standby to take over.";
             shard_suspicions = self.health.detector().suspicion_count(), "Times that a shard lost its weight.";
             ignored_messages = ignored_count, "Messages with an unexpected kind, sender or identifier.";
         }

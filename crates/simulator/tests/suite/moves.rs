@@ -1,6 +1,6 @@
 //! Moved nodes whose old processes keep running beside nodes that lack the change.
 
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet};
+use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger};
 use kiroa_types::NodeId::{self, Coordinator, Shard};
 
 use crate::support::{
@@ -97,4 +97,21 @@ fn altered_duplicates_during_a_move_of_shards_change_no_result() {
     scenario.client.window = 16;
     scenario.phases[1].noise.alteration = 0.5;
     assert_scenario_passes(scenario, &["move.shard", "unexpected.altered_duplicate"]);
+}
+
+/// The host of coordinator 1 and replica 1 misses the move of replica 2. That coordinator leads after a
+/// crash of the other at the end of the move, and then replica 0 is lost.
+#[test]
+fn leader_that_lacks_a_voter_hands_over_before_another_replica_is_lost() {
+    let crash = FaultKind::Crash(DiskOutcome::PowerLoss);
+    let stale_nodes = NodeSet::from([Coordinator(1), name_replica(0, 1)]);
+    let faults = vec![
+        create_move(0, name_replica(0, 2), stale_nodes),
+        Fault::new(millis(0), millis(1000), Coordinator(0), crash.clone())
+            .with_trigger(Trigger::FinalRecord),
+        Fault::new(millis(4000), Fault::WHOLE_PHASE, name_replica(0, 0), crash),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 1, 1, 3), millis(4500), faults);
+    scenario.phases[1].required_block_count = 10;
+    assert_scenario_passes(scenario, &["move.replica", "node.handovers"]);
 }

@@ -1,7 +1,7 @@
 """Three replicas must survive the loss of one.
 
-The standby's host has missed a move, and the standby leads after a restart of the leader. Then the replica on the other coordinator's host is lost.
-In the control, the leader does not restart."""
+The standby's host has missed a move, and the standby leads after the leader has stopped. Then the replica on the other coordinator's host is lost.
+In the control, the former leader returns, and the standby hands over to it."""
 
 import time
 
@@ -26,9 +26,9 @@ def run_scenario():
         if not wait_until(lambda: cluster.processes[moved].poll() is not None, 30):
             raise SetupError(f"{moved} has not exited: {cluster.get_standings()}")
         cluster.commit_blocks(11, 20)
-        if not IS_CONTROL:
-            cluster.stop_nodes([COORDINATORS[0]])
-            cluster.commit_blocks(21, 25)
+        cluster.stop_nodes([COORDINATORS[0]])
+        cluster.commit_blocks(21, 25)
+        if IS_CONTROL:
             cluster.start_node(COORDINATORS[0])
         time.sleep(5)
         cluster.commit_blocks(21, 30)
