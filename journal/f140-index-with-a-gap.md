@@ -8,7 +8,7 @@
 - **Rejected.**
   - Storing the id that used each nonce: one more entry for every payment, and histories and balances would still have the gap.
   - Building every old index again: hours for a large one.
-- **Limit.** In an old index, the check misses a lost batch that had only balances or genesis records. Such a gap cannot cause a rejection.
+- **Limit.** In an old index, the check misses a lost batch that had only balances. Such a gap cannot cause a rejection.
 - **Tests.** `stripe_whose_older_journal_is_damaged_is_refused_until_it_is_removed`, `index_of_an_earlier_release_opens_unless_it_has_a_gap`. `damage_to_any_file_of_a_stripe_gives_right_answers_or_names_the_stripe`,
   its twin for the rejections and `stripes_that_lose_different_unsynced_writes_are_completed` also pass without the fix, because they have one journal.
 - **Cost.** Two small entries for each block in each stripe, and a start reads one key for each. The first start on an old index reads the block file.

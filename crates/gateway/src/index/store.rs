@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Write},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,7 +16,10 @@ use fjall::{
     AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
     compaction::Leveled,
 };
-use lsm_tree::{SeqNo, Tree, table::filter::standard_bloom::Builder as BloomBuilder};
+use lsm_tree::{
+    SeqNo, Tree, checksum::ChecksummedWriter,
+    table::filter::standard_bloom::Builder as BloomBuilder,
+};
 use parking_lot::Mutex;
 
 use super::IndexError;
@@ -152,12 +155,37 @@ fn restore_journal(path: &Path) -> io::Result<()> {
     sync_parent(&journal_path)
 }
 
+/// Fails unless each keyspace's list of tables has the checksum that its file `current` records.
+/// `lsm-tree` does not compare them, and deletes a table that a damaged list omits.
+fn check_manifests(path: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(path.join("keyspaces"))? {
+        let keyspace = entry?.path();
+        let current = match fs::read(keyspace.join("current")) {
+            // The keyspace's creation was interrupted.
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        let report_damage = || {
+            let message = format!("the list of tables in {} is damaged", keyspace.display());
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        };
+        let (number, checksum) = current.split_first_chunk().ok_or_else(report_damage)?;
+        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
+        let mut hasher = ChecksummedWriter::new(io::sink());
+        hasher.write_all(&manifest)?;
+        if !checksum.starts_with(&hasher.checksum().into_u128().to_le_bytes()) {
+            return Err(report_damage());
+        }
+    }
+    Ok(())
+}
+
 impl Store {
     pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
         let open = || -> fjall::Result<_> {
             // `fjall` cannot open a database whose creation was interrupted before its keyspace.
             match has_keyspace(path)? {
-                true => restore_journal(path)?,
+                true => check_manifests(path).and_then(|()| restore_journal(path))?,
                 false => remove_database(path)?,
             }
             let opened = open_database(path, memtable_bytes)?;
@@ -290,6 +318,30 @@ mod tests {
         drop(store);
         let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
         assert_eq!(read_bytes(&store), [0, 1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn store_with_a_flipped_bit_in_a_manifest_is_refused_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("store");
+        let store = Store::open(&path, 1 << 20).unwrap();
+        write_byte(&store, 7);
+        store.flush_memtable().unwrap();
+        drop(store);
+        for keyspace in ["keyspaces/1", "keyspaces/0"].map(|it| path.join(it)) {
+            let current = fs::read(keyspace.join("current")).unwrap();
+            let manifest_path = keyspace.join(format!("v{}", current[0]));
+            let manifest = fs::read(&manifest_path).unwrap();
+            for offset in 0..manifest.len() {
+                let mut damaged = manifest.clone();
+                damaged[offset] ^= 1;
+                fs::write(&manifest_path, damaged).unwrap();
+                let error = Store::open(&path, 1 << 20).err().unwrap().to_string();
+                assert!(error.contains(path.to_str().unwrap()), "{error}");
+            }
+            fs::write(&manifest_path, manifest).unwrap();
+        }
+        assert_eq!(read_bytes(&Store::open(&path, 1 << 20).unwrap()), [7]);
     }
 
     #[test]
