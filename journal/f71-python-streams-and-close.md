@@ -24,3 +24,7 @@ were tried. `close` raises "generator already executing". An asynchronous except
 once the wait returns: over a `queue.Queue` it left the block but finished the caller's generator, and over a
 `queue.SimpleQueue` it dropped the block, which the current code keeps. Reading only while no result is pending would end
 pipelining. `test_ended_submitter_takes_no_block_from_a_generator` is expected to fail.
+
+No fix keeps the interface. Take a generator that yields block 1, and yields block 2 either at once or never; the caller cannot tell which without calling `next`. Pipelining requires that call before block 1 has its
+result, and `submit_blocks` must yield that result even while the call waits. The caller may then close it. A generator's frame belongs to the thread that runs it, and what it does after its wait, such as removing
+an item from a queue, is the caller's code. So a client can have only two of pipelining, results beside a waiting generator, and no `next` after its end. `max_pending_blocks=1` does not avoid it, because the next read starts when a result arrives.

@@ -52,7 +52,7 @@ def run_case(fixture):
     gateway = spawn_gateway()
     require(wait_until(is_serving, 60), "the gateway does not serve")
     threading.Thread(target=run_wallet, args=(alice, stop_event, reports), daemon=True).start()
-    rules_height, config_path = get_height() + 120, directory / "cluster.toml"
+    rules_height, config_path = get_height() + 240, directory / "cluster.toml"
     config_path.write_text(f'rules = "1,2@{rules_height}"\n' + config_path.read_text())
     fixture.run_command("cluster", "--dir", directory, "update")
     with kiroa.Client(directory) as client:
