@@ -10,7 +10,7 @@ use kiroa_protocol::api::{Request, Response};
 use kiroa_transport::Transport;
 use kiroa_types::NodeId;
 use tokio::{
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
     time::{sleep, timeout},
 };
 
@@ -21,11 +21,25 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether the host refuses connections to the port of `address`.
 pub async fn is_node_stopped(address: &NodeAddress) -> bool {
-    let connection = TcpStream::connect((address.host.as_str(), address.port));
-    matches!(
-        timeout(CONNECT_TIMEOUT, connection).await,
-        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused
-    )
+    let probe_address = async |it| TcpStream::connect(it).await.err().map(|error| error.kind());
+    let probe_host = async {
+        let addresses = lookup_host((address.host.as_str(), address.port)).await;
+        join_all(addresses.into_iter().flatten().map(probe_address)).await
+    };
+    (timeout(CONNECT_TIMEOUT, probe_host).await).is_ok_and(|errors| is_refused(&errors))
+}
+
+/// Returns whether the `errors` of connections to each address of a host show that no node listens.
+/// A node listens on every address of its name, so one to which there is no route does not count.
+fn is_refused(errors: &[Option<ErrorKind>]) -> bool {
+    use ErrorKind::{AddrNotAvailable, ConnectionRefused, NetworkUnreachable};
+    errors.contains(&Some(ConnectionRefused))
+        && (errors.iter()).all(|it| {
+            matches!(
+                it,
+                Some(ConnectionRefused | NetworkUnreachable | AddrNotAvailable)
+            )
+        })
 }
 
 async fn select_stopped_peers(transport: &Transport, peers: &[NodeId]) -> Vec<NodeId> {
@@ -50,5 +64,27 @@ pub(crate) async fn report_stopped_nodes(driver: Arc<Driver<Coordinator>>) {
             drop(driver.send_request(Request::ReportStopped { nodes }, None));
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+
+    use super::*;
+
+    #[test]
+    fn order_of_the_addresses_does_not_decide_whether_a_node_is_stopped() {
+        for (other_error, is_expected) in [
+            (Some(ConnectionRefused), true),
+            (Some(NetworkUnreachable), true),
+            (Some(HostUnreachable), false),
+            (None, false),
+        ] {
+            let errors = [Some(ConnectionRefused), other_error];
+            assert_eq!(is_refused(&errors), is_expected, "{errors:?}");
+            assert_eq!(is_refused(&[errors[1], errors[0]]), is_expected);
+        }
+        assert!(!is_refused(&[Some(NetworkUnreachable)]) && !is_refused(&[]));
     }
 }
