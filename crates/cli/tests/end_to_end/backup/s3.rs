@@ -272,13 +272,16 @@ fn backup_continues_after_a_late_renewal_of_its_killed_predecessor() {
             backup
         });
     assert!(single.0.wait().unwrap().success());
-    fixture.submit_prefix(4);
     let create_restore =
         |location: &str| server.configure_command(create_restore_command(location.as_ref(), ""));
-    wait_until("the backup has the later blocks", || {
-        assert_eq!(continuous.0.try_wait().unwrap(), None);
-        list_covered_heights(create_restore("s3://backups/continuous")) == ["2 to 4"]
-    });
+    for height in [2, 4] {
+        fixture.submit_prefix(height);
+        let expected = [format!("2 to {height}")];
+        wait_until(&format!("the backup covers {expected:?}"), || {
+            assert_eq!(continuous.0.try_wait().unwrap(), None);
+            list_covered_heights(create_restore("s3://backups/continuous")) == expected
+        });
+    }
     assert_creates_height(create_restore("s3://backups/single"), 2);
     assert_creates_height(create_restore("s3://backups/continuous"), 4);
 }
