@@ -48,8 +48,18 @@ pub struct BackupOptions {
     pub format_settings: fn(&RunningConfig, &Path) -> String,
 }
 
-/// A part of a base ends with the piece that reaches this size, or the bytes of one second.
-const PART_BYTES: u64 = 16 << 20;
+/// The bounds of [`BackupWriter::part_bytes`].
+const MIN_PART_BYTES: u64 = 256 << 10;
+const MAX_PART_BYTES: u64 = 16 << 20;
+/// The log waits for the write of a part, which should take at most this long.
+const PART_WRITE_DURATION: Duration = Duration::from_secs(3);
+
+/// Returns the size for the part that follows one of `byte_count`, whose write took `duration`.
+fn compute_part_bytes(byte_count: usize, duration: Duration) -> u64 {
+    // A small write can fit into the burst of a link with a limited rate.
+    let factor = PART_WRITE_DURATION.div_duration_f64(duration).min(4.0);
+    ((byte_count as f64 * factor) as u64).clamp(MIN_PART_BYTES, MAX_PART_BYTES)
+}
 
 /// A base that has no index yet.
 struct PendingBase {
@@ -83,6 +93,8 @@ pub struct BackupWriter {
     /// When a leader last had no block above the log's end.
     log_current_at: Option<SystemTime>,
     pending_base: Option<PendingBase>,
+    /// A part ends with the piece that reaches this size, or the bytes of one second at the base's rate.
+    part_bytes: u64,
     /// When the rate of a base permits its next piece.
     next_piece_at: Instant,
     /// The running checks, by the height of their base.
@@ -132,6 +144,7 @@ impl BackupWriter {
             polled_at: None,
             log_current_at: None,
             pending_base: None,
+            part_bytes: MIN_PART_BYTES,
             next_piece_at: Instant::now(),
             base_checks: BTreeMap::new(),
             confirmed_height: None,
@@ -375,8 +388,8 @@ impl BackupWriter {
     fn copy_part(&mut self, height: u64, first_prefix: u64) -> Result<PartName> {
         let max_rate = self.options.max_base_rate.get();
         let (mut segments, mut byte_count, mut next_prefix) = (Vec::new(), 0, Some(first_prefix));
-        // The log must not wait for a part for much more than a second.
-        while let Some(prefix) = next_prefix.filter(|_| byte_count < PART_BYTES.min(max_rate)) {
+        while let Some(prefix) = next_prefix.filter(|_| byte_count < self.part_bytes.min(max_rate))
+        {
             thread::sleep(self.get_piece_delay());
             let requested_at = Instant::now();
             let piece = self.cluster.fetch_segments(prefix, height)?;
@@ -387,7 +400,9 @@ impl BackupWriter {
             let duration = Duration::from_secs_f64(piece_bytes as f64 / max_rate as f64);
             self.next_piece_at = requested_at + duration;
         }
+        let start = Instant::now();
         let (name, byte_count) = write_part(&self.store, height, segments)?;
+        self.part_bytes = compute_part_bytes(byte_count, start.elapsed());
         self.metrics.0.lock().written_bytes += byte_count as u64;
         self.catalog.insert_part(name);
         Ok(name)
@@ -451,7 +466,10 @@ impl BackupWriter {
             self.advance_log()?;
             self.select_base(self.polled_at.is_some());
         }
-        self.advance_base()?;
+        // A log that lags goes first, because a gap would cancel the base.
+        if self.polled_at.is_some() {
+            self.advance_base()?;
+        }
         if self.polled_at.is_none() || self.pending_base.is_some() {
             return Ok(false);
         }
@@ -519,9 +537,9 @@ impl BackupWriter {
             }
             result => result?,
         };
-        let mut is_intact = self.scrub_object()?;
+        let mut is_intact = self.scrub_object(Duration::MAX)?;
         while !self.scrubber.has_read_sample() {
-            is_intact &= self.scrub_object()?;
+            is_intact &= self.scrub_object(Duration::MAX)?;
         }
         if !is_intact {
             height = self.run_until_current()?;
@@ -557,6 +575,26 @@ impl BackupWriter {
                 }
             }
             thread::sleep(self.options.log_interval);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn size_of_a_part_follows_the_rate_of_the_link() {
+        for (bytes_per_second, expected_bytes) in [
+            (1e3, MIN_PART_BYTES),
+            (1_048_576.0, 3 << 20),
+            (1e8, MAX_PART_BYTES),
+        ] {
+            let write_part = |byte_count: u64, _| {
+                let duration = Duration::from_secs_f64(byte_count as f64 / bytes_per_second);
+                compute_part_bytes(byte_count as usize, duration)
+            };
+            assert_eq!((0..3).fold(MIN_PART_BYTES, write_part), expected_bytes);
         }
     }
 }

@@ -183,10 +183,11 @@ impl BackupWriter {
         Err(error)
     }
 
-    /// Reads one object again. Returns whether it was intact, as the catalog had assumed.
-    pub(super) fn scrub_object(&mut self) -> Result<bool> {
+    /// Reads one object again, and awaits that up to `timeout`. Returns `false` if the catalog was wrong about it.
+    pub(super) fn scrub_object(&mut self, timeout: Duration) -> Result<bool> {
         let latest_height = self.find_latest_base().map_or(0, |base| base.height);
-        match (self.scrubber).check_next_object(&self.store, &self.catalog, latest_height) {
+        match (self.scrubber).check_next_object(&self.store, &self.catalog, latest_height, timeout)
+        {
             Ok(Some(name)) if self.catalog.unreadable_names.remove(&name) => {
                 tracing::info!(name, "an object is readable again");
                 self.restart_from_catalog().map(|()| false)
@@ -279,7 +280,7 @@ impl BackupWriter {
             let delay = self.get_log_delay();
             std::thread::sleep(delay.min(self.scrubber.get_delay()));
             if self.scrubber.get_delay() > Duration::ZERO
-                || !self.scrub_object()?
+                || !self.scrub_object(self.get_log_delay())?
                 || self.get_log_delay().is_zero()
             {
                 return Ok(());

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use kiroa_types::{Block, BlockContext};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{
@@ -364,4 +365,49 @@ fn replay_counts_every_byte_of_the_log_against_the_rate() {
         rate <= MAX_RATE as f64,
         "{byte_count} bytes at {rate:.0} a second"
     );
+}
+
+#[test]
+fn log_continues_while_an_object_is_read_again() {
+    let fixture = create_backup();
+    let location = get_location(&fixture);
+    // Only the scrubber reads the earlier base, whose log has been replayed.
+    back_up_prefix(&fixture, 7, "--base-interval 0s");
+    let (part, marker) = (
+        get_first_part(&location),
+        fixture.directory.path().join("hang"),
+    );
+    let command = create_backup_command(&fixture, "--log-interval 50ms");
+    let mut command = inject_read_error(&fixture, command, part.to_str().unwrap());
+    let _backup = Process(command.env("HANG_MARKER_PATH", &marker).spawn().unwrap());
+    wait_until("the read hangs", || marker.exists());
+    fixture.submit_prefix(8);
+    wait_for_coverage(&location, &["2 to 8"]);
+}
+
+/// A log object has at most 1,024 blocks.
+#[test]
+fn log_catches_up_before_a_base_gets_its_next_part() {
+    let layout =
+        format!("--shards 1 --partitions 1 --set storage.retained_block_count=2000 {SMALL_PIECES}");
+    let fixture = Fixture::start("dense", &layout);
+    let location = get_location(&fixture);
+    back_up_prefix(&fixture, 2, "--max-base-rate 8000");
+    // What a kill before the last part leaves.
+    fs::remove_file(location.join("bases/000000000002")).unwrap();
+    fs::remove_file(list_files(&location.join("segments")).pop().unwrap()).unwrap();
+    let blocks = Vec::from_iter((3..1100).map(|height| {
+        let context = BlockContext {
+            height,
+            fee_recipient: [0; 32],
+        };
+        Block::from_batches(context, &[] as &[Vec<u8>]).unwrap()
+    }));
+    run_successfully(&mut fixture.create_submit(&encode_block_file(&blocks)));
+    run_successfully(&mut create_backup_command(&fixture, "--once"));
+    let [log_time, part_time] = ["log", "segments"].map(|name| {
+        let path = list_files(&location.join(name)).pop().unwrap();
+        path.metadata().unwrap().modified().unwrap()
+    });
+    assert!(log_time <= part_time);
 }
