@@ -32,6 +32,9 @@ What remains is a lower limit of losses, which would suspect shards under ordina
 It fails in 1 of 100 seeds. The leader is replaced in all of them, but only once its link has a queue: in the failing seed after 1 s. The late block then spanned the takeover and two retries for missing runs.
 No change was tried. An earlier takeover needs a measure of the leader's rate while it is idle, and stricter rules have deposed healthy leaders before.
 
+Seed 58049940 at `76f4faac` is the same case. The leader's link had 2 Mbit/s for 0.7 s without a block, and then got a burst of 20 whole blocks. The first was planned after 61 ms, but its programs
+queued behind the later blocks' runs and heartbeats, with 99 kB pending at the end. The standby took over 276 ms after the burst began. Dropping heartbeats [behind a queue](heartbeats-fill-a-slow-link.md) starts later than that.
+
 ## K61 and K62 (open)
 
 No change was tried. A shorter wait for a starved leader (K61) would let [one pause](one-pause-deposes-a-leader.md) depose a healthy one. A shorter margin of an overloaded standby (K62) [caused elections](failure-detector.md#wrong-guesses).

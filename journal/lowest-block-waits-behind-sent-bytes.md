@@ -48,10 +48,7 @@ The last failure was a block behind its own resubmissions, each cut differently,
 The test with resubmitted runs first allowed 15 s between commits. That was wrong: its chain plans the lowest block only after the summaries of its descendants, and 3 of 72 seeds
 exceeded it, though none 22 s. It now has the 30 s of every seed, which 2 of its 12 seeds exceed without the fixes.
 
-**Not fixed.** With 200 kbit/s for all connections of each replica, commits still stop. The leader's pending messages reach 430 kB, and the reads are lost in full queues.
-`blocks_commit_if_each_replica_has_200_kilobits_a_second` is expected to fail. Its traces show that heartbeats are the load. One with a single attempt takes about 450 bytes, and with polls and
-updates a replica got 34 a second, which is 60% of that link. With a backlog, heartbeats alone exceed it. Dropping superseded ones would bound the queue but leave no rate for blocks, and sending fewer
-would let the lease expire. They would have to list only changes, which was not built.
+**Fixed later.** With 200 kbit/s for all connections of each replica, commits still stopped, because [heartbeats filled the link](heartbeats-fill-a-slow-link.md).
 
 **Rejected.** Exempting the lowest height from the window: its retries and copies then overflowed the link, and could not be dropped. Deferring the comparison of routes on a
 slow link: the channel would stay on it although a relay is fast.
