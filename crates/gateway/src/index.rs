@@ -5,6 +5,7 @@
 //! Blocks are not synced, because the block file can supply them again.
 
 mod checks;
+mod files;
 mod layout;
 mod recent;
 mod rejections;
@@ -78,6 +79,16 @@ pub enum IndexError {
         "{0} is damaged, and lacks some blocks. Move it away, and it is built again from the genesis and the block file"
     )]
     Incomplete(PathBuf),
+    /// A file of a database is missing, damaged or from another database.
+    #[error("{directory} is damaged; move it away. {path}: {cause}")]
+    Damaged {
+        /// The database's directory.
+        directory: PathBuf,
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with the file.
+        cause: std::io::Error,
+    },
     /// A stored value cannot be decoded.
     #[error("a stored value is invalid")]
     InvalidValue,
@@ -176,7 +187,8 @@ impl Index {
         let open_stripe = |index| {
             let memtable_bytes =
                 MEMTABLE_BYTES + MEMTABLE_BYTES * index as u64 / STRIPE_COUNT as u64;
-            Stripe::open(&directory.join(format!("stripe-{index}")), memtable_bytes)
+            let path = directory.join(format!("stripe-{index}"));
+            Stripe::open(&path, index, memtable_bytes)
         };
         let stripes = (0..STRIPE_COUNT).into_par_iter().map(open_stripe);
         let stripes: Vec<_> = stripes.collect::<Result<_, _>>()?;

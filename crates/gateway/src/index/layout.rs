@@ -6,7 +6,7 @@ use kiroa_ledger::Envelope;
 use kiroa_types::{Block, Hash, Header, Key, StateVersion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::IndexError;
+use super::{IndexError, find_stripe};
 
 /// Changes with the layout of any stored key. A new table needs no change.
 pub(super) const FORMAT_VERSION: u32 = 2;
@@ -30,6 +30,25 @@ pub(super) enum Table {
     Memos = 4,
     /// `H(height)` to [`StoredResult`].
     Results = 5,
+}
+
+/// The database that a key belongs in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum KeyOwner {
+    Stripe(usize),
+    Rejections,
+}
+
+impl KeyOwner {
+    /// Returns `None` for a key without a hash, which every stripe has.
+    pub(super) fn from_key(key: &[u8]) -> Option<Self> {
+        // The key of a rejection is only its id.
+        if key.len() == size_of::<Hash>() {
+            return Some(Self::Rejections);
+        }
+        let hash = Hash(*key.get(1..)?.first_chunk()?);
+        Some(Self::Stripe(find_stripe(&hash)))
+    }
 }
 
 /// The last block that a stripe has in full.

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::{
     IndexError, MEMTABLE_BYTES,
-    layout::{decode_value, encode_value},
+    layout::{KeyOwner, decode_value, encode_value},
     store::{Entry, Store, remove_database},
 };
 use crate::ErrorDetail;
@@ -43,6 +43,11 @@ fn get_generation_path(directory: &Path, generation: u64) -> PathBuf {
     }
 }
 
+fn open_generation(directory: &Path, generation: u64) -> Result<Store, IndexError> {
+    let path = get_generation_path(directory, generation);
+    Store::open(&path, KeyOwner::Rejections, MEMTABLE_BYTES)
+}
+
 /// Removes all but the newest `kept_count` generations, and returns those, newest first.
 fn retain_generations(directory: &Path, kept_count: usize) -> io::Result<Vec<u64>> {
     let mut generations = Vec::new();
@@ -71,7 +76,7 @@ impl Rejections {
         if generations.is_empty() {
             generations.push(0);
         }
-        let open_store = |&it| Store::open(&get_generation_path(directory, it), MEMTABLE_BYTES);
+        let open_store = |&it| open_generation(directory, it);
         let stores: Vec<_> = generations
             .iter()
             .map(open_store)
@@ -97,8 +102,7 @@ impl Rejections {
 
     fn start_generation(&self, head: &mut Head) -> Result<(), IndexError> {
         let generation = head.generation + 1;
-        let path = get_generation_path(&self.directory, generation);
-        let store = Store::open(&path, MEMTABLE_BYTES)?;
+        let store = open_generation(&self.directory, generation)?;
         let mut stores = self.stores.write();
         let expired = stores.split_off(1);
         stores.insert(0, store);

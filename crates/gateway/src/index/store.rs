@@ -6,7 +6,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -16,13 +16,14 @@ use fjall::{
     AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
     compaction::Leveled,
 };
-use lsm_tree::{
-    SeqNo, Tree, checksum::ChecksummedWriter,
-    table::filter::standard_bloom::Builder as BloomBuilder,
-};
+use lsm_tree::{SeqNo, Tree, table::filter::standard_bloom::Builder as BloomBuilder};
 use parking_lot::Mutex;
 
-use super::IndexError;
+use super::{
+    IndexError,
+    files::{has_keyspace, verify_database},
+    layout::KeyOwner,
+};
 
 /// With these, the tables of level 0 are as large as level 1, which each of their merges rewrites.
 const LEVEL_0_TABLE_COUNT: u8 = 8;
@@ -131,17 +132,6 @@ pub(super) fn remove_database(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns whether the database at `path` has a keyspace besides number 0, which is `fjall`'s own.
-fn has_keyspace(path: &Path) -> io::Result<bool> {
-    match fs::read_dir(path.join("keyspaces")) {
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
-        result => {
-            let entries: Vec<_> = result?.collect::<Result<_, _>>()?;
-            Ok(entries.iter().any(|it| it.file_name() != "0"))
-        }
-    }
-}
-
 /// Adds an empty journal to a database that has none. Without one, `fjall` starts its sequence numbers
 /// again, so older entries hide the new ones, and the next start skips those as already flushed.
 fn restore_journal(path: &Path) -> io::Result<()> {
@@ -155,37 +145,17 @@ fn restore_journal(path: &Path) -> io::Result<()> {
     sync_parent(&journal_path)
 }
 
-/// Fails unless each keyspace's list of tables has the checksum that its file `current` records.
-/// `lsm-tree` does not compare them, and deletes a table that a damaged list omits.
-fn check_manifests(path: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(path.join("keyspaces"))? {
-        let keyspace = entry?.path();
-        let current = match fs::read(keyspace.join("current")) {
-            // The keyspace's creation was interrupted.
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => continue,
-            result => result?,
-        };
-        let report_damage = || {
-            let message = format!("the list of tables in {} is damaged", keyspace.display());
-            io::Error::new(io::ErrorKind::InvalidData, message)
-        };
-        let (number, checksum) = current.split_first_chunk().ok_or_else(report_damage)?;
-        let manifest = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*number))))?;
-        let mut hasher = ChecksummedWriter::new(io::sink());
-        hasher.write_all(&manifest)?;
-        if !checksum.starts_with(&hasher.checksum().into_u128().to_le_bytes()) {
-            return Err(report_damage());
-        }
-    }
-    Ok(())
-}
-
 impl Store {
-    pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
+    pub(super) fn open(
+        path: &Path,
+        owner: KeyOwner,
+        memtable_bytes: u64,
+    ) -> Result<Self, IndexError> {
+        verify_database(path, owner)?;
         let open = || -> fjall::Result<_> {
             // `fjall` cannot open a database whose creation was interrupted before its keyspace.
             match has_keyspace(path)? {
-                true => check_manifests(path).and_then(|()| restore_journal(path))?,
+                true => restore_journal(path)?,
                 false => remove_database(path)?,
             }
             let opened = open_database(path, memtable_bytes)?;
@@ -203,7 +173,7 @@ impl Store {
     }
 
     /// Returns the store without any entry.
-    pub(super) fn clear(self, memtable_bytes: u64) -> Result<Self, IndexError> {
+    pub(super) fn clear(self, owner: KeyOwner, memtable_bytes: u64) -> Result<Self, IndexError> {
         if self
             .entries
             .is_empty()
@@ -214,7 +184,7 @@ impl Store {
         let path = self.path.clone();
         drop(self);
         remove_database(&path).map_err(|it| IndexError::from_database(&path, it))?;
-        Self::open(&path, memtable_bytes)
+        Self::open(&path, owner, memtable_bytes)
     }
 
     fn locate_error(&self, cause: impl Into<fjall::Error>) -> IndexError {
@@ -306,7 +276,12 @@ mod tests {
     #[test]
     fn reads_have_every_write_across_flushes_compactions_and_restarts() {
         let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
+        let store = Store::open(
+            &directory.path().join("store"),
+            KeyOwner::Stripe(0),
+            1 << 20,
+        )
+        .unwrap();
         for byte in 0..4 {
             write_byte(&store, byte);
             assert_eq!(read_bytes(&store), Vec::from_iter(0..=byte));
@@ -316,7 +291,12 @@ mod tests {
         }
         write_byte(&store, 4);
         drop(store);
-        let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
+        let store = Store::open(
+            &directory.path().join("store"),
+            KeyOwner::Stripe(0),
+            1 << 20,
+        )
+        .unwrap();
         assert_eq!(read_bytes(&store), [0, 1, 2, 3, 4]);
     }
 
@@ -324,7 +304,7 @@ mod tests {
     fn store_with_a_flipped_bit_in_a_manifest_is_refused_unchanged() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("store");
-        let store = Store::open(&path, 1 << 20).unwrap();
+        let store = Store::open(&path, KeyOwner::Stripe(0), 1 << 20).unwrap();
         write_byte(&store, 7);
         store.flush_memtable().unwrap();
         drop(store);
@@ -336,12 +316,18 @@ mod tests {
                 let mut damaged = manifest.clone();
                 damaged[offset] ^= 1;
                 fs::write(&manifest_path, damaged).unwrap();
-                let error = Store::open(&path, 1 << 20).err().unwrap().to_string();
+                let error = Store::open(&path, KeyOwner::Stripe(0), 1 << 20)
+                    .err()
+                    .unwrap()
+                    .to_string();
                 assert!(error.contains(path.to_str().unwrap()), "{error}");
             }
             fs::write(&manifest_path, manifest).unwrap();
         }
-        assert_eq!(read_bytes(&Store::open(&path, 1 << 20).unwrap()), [7]);
+        assert_eq!(
+            read_bytes(&Store::open(&path, KeyOwner::Stripe(0), 1 << 20).unwrap()),
+            [7]
+        );
     }
 
     #[test]
@@ -350,7 +336,12 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             fs::create_dir_all(directory.path().join(name).join("keyspaces")).unwrap();
             fs::write(directory.path().join(name).join("0.jnl"), []).unwrap();
-            let store = Store::open(&directory.path().join("store"), 1 << 20).unwrap();
+            let store = Store::open(
+                &directory.path().join("store"),
+                KeyOwner::Stripe(0),
+                1 << 20,
+            )
+            .unwrap();
             write_byte(&store, 7);
             assert_eq!(read_bytes(&store), [7]);
         }
@@ -359,7 +350,14 @@ mod tests {
     #[test]
     fn read_ends_while_the_database_installs_a_version() {
         let directory = tempfile::tempdir().unwrap();
-        let store = Arc::new(Store::open(&directory.path().join("store"), 1 << 20).unwrap());
+        let store = Arc::new(
+            Store::open(
+                &directory.path().join("store"),
+                KeyOwner::Stripe(0),
+                1 << 20,
+            )
+            .unwrap(),
+        );
         write_byte(&store, 7);
         let _guard = store.entries.tree.get_version_history_lock();
         let ((sender, receiver), reader) = (mpsc::channel(), store.clone());

@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use super::{
     IndexError,
     layout::{
-        FORMAT_VERSION, PROGRESS_KEY, Progress, ResultId, SUMMARY_KEY, WRITE_PREFIX, WriteSummary,
-        decode_value, encode_value,
+        FORMAT_VERSION, KeyOwner, PROGRESS_KEY, Progress, ResultId, SUMMARY_KEY, WRITE_PREFIX,
+        WriteSummary, decode_value, encode_value,
     },
     store::{Entry, Store},
 };
@@ -24,11 +24,12 @@ pub(super) struct Stripe {
 }
 
 impl Stripe {
-    pub(super) fn open(path: &Path, memtable_bytes: u64) -> Result<Self, IndexError> {
-        let mut store = Store::open(path, memtable_bytes)?;
+    pub(super) fn open(path: &Path, index: usize, memtable_bytes: u64) -> Result<Self, IndexError> {
+        let owner = KeyOwner::Stripe(index);
+        let mut store = Store::open(path, owner, memtable_bytes)?;
         // Nothing shows which genesis an interrupted import was of.
         if store.read_latest_value(&PROGRESS_KEY)?.is_none() {
-            store = store.clear(memtable_bytes)?;
+            store = store.clear(owner, memtable_bytes)?;
         }
         let summary = store.read_latest_value(&SUMMARY_KEY)?;
         let summary: Option<WriteSummary> = summary.map(|it| decode_value(&it)).transpose()?;

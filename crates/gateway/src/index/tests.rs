@@ -1,14 +1,16 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use bytes::Bytes;
+use fjall::AbstractTree;
 use kiroa_ledger::{Operation, Output, RecordId, SigningKey, TransactionBody};
 use kiroa_reference::Reference;
 use kiroa_types::{BLOCK_FILE_MAGIC, BlockContext, encode_batch};
+use lsm_tree::SeqNo;
 use serde_json::json;
 use tempfile::TempDir;
 
 use super::{
-    layout::{SUMMARY_KEY, WRITE_PREFIX},
+    layout::{KeyOwner, SUMMARY_KEY, WRITE_PREFIX},
     *,
 };
 use crate::{
@@ -158,7 +160,8 @@ impl Fixture {
         let entries = Vec::from_iter(pairs.map(|(key, value)| Entry::new(&key, &value)));
         drop((keyspace, database));
         fs::remove_dir_all(&path).unwrap();
-        let store = Store::open(&path, MEMTABLE_BYTES).unwrap();
+        // The owner of a new database is not verified.
+        let store = Store::open(&path, KeyOwner::Rejections, MEMTABLE_BYTES).unwrap();
         store.write_entries(entries, PersistMode::Buffer).unwrap();
     }
 
@@ -349,65 +352,150 @@ fn read_files(directory: &Path, files: &mut Vec<(PathBuf, Vec<u8>)>) {
     }
 }
 
-/// Damages each file of the database `name` in turn. It has a table, and later writes in its
-/// journal, whose truncation is also what a power loss does to unsynced writes.
+/// Moves the entries of the database in `directory` from its journal to tables of one block each.
+fn compact_database(directory: &Path) {
+    let database = fjall::Database::builder(directory).open().unwrap();
+    let keyspace = database.keyspace("entries", Default::default).unwrap();
+    keyspace.rotate_memtable_and_wait().unwrap();
+    keyspace.tree.major_compact(1, SeqNo::MAX).unwrap();
+}
+
+fn is_manifest(path: &Path) -> bool {
+    let current = fs::read(path.with_file_name("current"));
+    current.is_ok_and(|it| path.ends_with(format!("v{}", it[0])))
+}
+
+/// Lists damaged contents for the file at `path`; `None` deletes it.
+fn list_variants(path: &Path, original: &[u8]) -> Vec<Option<Vec<u8>>> {
+    let mut variants = vec![None, Some(Vec::new())];
+    let flip_bits = |offset: usize, mask: u8| {
+        let mut flipped = original.to_vec();
+        flipped[offset] ^= mask;
+        flipped
+    };
+    for offset in [0, original.len() / 2, original.len().saturating_sub(1)] {
+        if offset < original.len() {
+            let mut zeroed = original.to_vec();
+            zeroed[offset..original.len().min(offset + 512)].fill(0);
+            variants.extend([flip_bits(offset, 1), zeroed, original[..offset].to_vec()].map(Some));
+        }
+    }
+    if is_manifest(path) {
+        // These bytes have the counts of levels, runs and tables, and the first two table ids.
+        variants.extend(
+            (0..16)
+                .chain([48])
+                .flat_map(|offset| [1, 2].map(|it| Some(flip_bits(offset, it)))),
+        );
+    }
+    if path.extension().is_some_and(|it| it == "jnl") && !original.is_empty() {
+        // No checksum covers the sequence number in bytes 5 to 12 of a batch.
+        let previous_end =
+            (original[..original.len() - 1].windows(4)).rposition(|it| it == b"FJL\x03");
+        for start in [0, previous_end.map_or(0, |it| it + 4)] {
+            let flips = [(5, 1), (5, 4), (6, 1), (12, 0x20), (12, 0x80)];
+            variants.extend(flips.map(|(offset, mask)| Some(flip_bits(start + offset, mask))));
+        }
+    }
+    variants
+}
+
+/// Damages each file of the database `name` in turn, or replaces it with another one. It has tables,
+/// and later writes in its journal, whose truncation is also what a power loss does to unsynced writes.
 fn check_damaged_files(name: &str) {
     let fixture = Fixture::new();
     let directory = fixture.get_path("index").join(name);
+    let other_directory = fixture.get_path("index/stripe-3");
     let index = fixture.open_index(3).unwrap();
     let rival = Subject::from_transaction(&sign_payment(0, 2));
     let cause = ErrorDetail::new("nonce_used", "");
     index.store_rejections(&[(rival.id, cause)]).unwrap();
-    let stores = index.stripes.iter().map(|it| &it.store);
-    let rejections = index.rejections.stores.read();
-    let store = stores.chain(&*rejections).find(|it| it.path == directory);
-    store.unwrap().flush_memtable().unwrap();
-    drop(rejections);
     drop(index);
-    drop(fixture.open_index(BLOCK_COUNT).unwrap());
-    let mut files = Vec::new();
+    compact_database(&directory);
+    compact_database(&other_directory);
+    // Each start after the damage has a block to write.
+    drop(fixture.open_index(BLOCK_COUNT - 1).unwrap());
+    let (mut files, mut other_files) = (Vec::new(), Vec::new());
     read_files(&directory, &mut files);
-    assert!(
-        files
-            .iter()
-            .any(|it| it.0.parent().unwrap().ends_with("tables"))
-    );
-    for (damaged_path, original) in &files {
-        let mut variants = vec![None, Some(Vec::new())];
-        for offset in [0, original.len() / 2, original.len().saturating_sub(1)] {
-            if offset < original.len() {
-                let (mut flipped, mut zeroed) = (original.clone(), original.clone());
-                flipped[offset] ^= 1;
-                zeroed[offset..original.len().min(offset + 512)].fill(0);
-                variants.extend([flipped, zeroed, original[..offset].to_vec()].map(Some));
+    read_files(&other_directory, &mut other_files);
+    let is_table = |path: &Path| path.parent().unwrap().ends_with("tables");
+    let tables = Vec::from_iter(files.iter().filter(|it| is_table(&it.0)));
+    assert!(tables.len() > if name == "rejections" { 1 } else { 2 });
+    let check_changes = |changes: &[(&PathBuf, Option<&Vec<u8>>)]| {
+        fs::remove_dir_all(&directory).unwrap();
+        for (path, original) in &files {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            let change = changes.iter().find(|it| it.0 == path);
+            if let Some(bytes) = change.map_or(Some(original), |it| it.1) {
+                fs::write(path, bytes).unwrap();
             }
         }
-        variants.sort();
-        variants.dedup();
-        for variant in variants {
-            fs::remove_dir_all(&directory).unwrap();
-            for (path, bytes) in &files {
-                fs::create_dir_all(path.parent().unwrap()).unwrap();
-                if let Some(bytes) = if path == damaged_path {
-                    variant.as_ref()
-                } else {
-                    Some(bytes)
-                } {
-                    fs::write(path, bytes).unwrap();
-                }
-            }
-            println!(
-                "{damaged_path:?}: {:?} of {} bytes",
-                variant.map(|it| it.len()),
-                original.len()
-            );
+        for (path, bytes) in changes {
+            println!("{path:?}: {:?} bytes", bytes.map(Vec::len));
+        }
+        // The first start may delete, truncate or compact the damaged file.
+        for _ in 0..2 {
             let index = fixture.open_index(BLOCK_COUNT);
             if let Err(error) = index.and_then(|it| Ok(fixture.check_answers(it)?)) {
                 let message = error.to_string();
                 assert!(message.contains(directory.to_str().unwrap()), "{message}");
             }
         }
+    };
+    for (path, original) in &files {
+        let mut variants = list_variants(path, original);
+        let other_path = other_directory.join(path.strip_prefix(&directory).unwrap());
+        let other_file = other_files.iter().find(|it| it.0 == other_path);
+        variants.extend(other_file.map(|it| Some(it.1.clone())));
+        if is_table(path) {
+            let other_tables = other_files.iter().filter(|it| is_table(&it.0));
+            variants.extend(other_tables.map(|it| Some(it.1.clone())));
+        }
+        variants.sort();
+        variants.dedup();
+        for variant in variants {
+            check_changes(&[(path, variant.as_ref())]);
+        }
     }
+    for pair in tables.windows(2) {
+        let (left, right) = (pair[0], pair[1]);
+        check_changes(&[(&left.0, Some(&right.1))]);
+        check_changes(&[(&left.0, Some(&right.1)), (&right.0, Some(&left.1))]);
+    }
+}
+
+#[test]
+fn databases_that_exchanged_their_names_are_refused() {
+    let fixture = Fixture::new();
+    drop(fixture.open_index(BLOCK_COUNT).unwrap());
+    let exchange_names = |name| {
+        let paths = ["index/stripe-2", name, "temporary"].map(|it| fixture.get_path(it));
+        for (source, target) in [(0, 2), (1, 0), (2, 1)] {
+            fs::rename(&paths[source], &paths[target]).unwrap();
+        }
+    };
+    for name in ["index/stripe-3", "index/rejections"] {
+        exchange_names(name);
+        let error = fixture.open_index(BLOCK_COUNT).err().unwrap().to_string();
+        assert!(error.contains("keys of another database"), "{error}");
+        exchange_names(name);
+    }
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    fixture.check_answers(index).unwrap();
+}
+
+#[test]
+fn incomplete_table_that_no_manifest_lists_is_ignored() {
+    let fixture = Fixture::new();
+    drop(fixture.open_index(BLOCK_COUNT).unwrap());
+    compact_database(&fixture.get_path("index/stripe-2"));
+    let tables = fixture.get_path("index/stripe-2/keyspaces/1/tables");
+    let table = fs::read_dir(&tables).unwrap().next().unwrap().unwrap();
+    let bytes = fs::read(table.path()).unwrap();
+    fs::write(tables.join("98"), []).unwrap();
+    fs::write(tables.join("99"), &bytes[..bytes.len() / 2]).unwrap();
+    let index = fixture.open_index(BLOCK_COUNT).unwrap();
+    fixture.check_answers(index).unwrap();
 }
 
 #[test]
