@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kiroa_gateway::{GatewayClient, TransactionReport, TransactionState};
 use kiroa_ledger::Envelope;
 use kiroa_types::Hash;
@@ -81,6 +81,22 @@ fn order_by_nonce(transactions: &[Vec<u8>]) -> Vec<usize> {
     order
 }
 
+/// Fails if two of `transactions` have one id. It executes once, but each would report its success.
+fn ensure_distinct_ids(transactions: &[Vec<u8>]) -> Result<()> {
+    let mut numbers = HashMap::new();
+    for (number, transaction) in (1u64..).zip(transactions) {
+        if let Some(id) = Envelope::parse(transaction).map(|it| it.compute_id())
+            && let Some(first_number) = numbers.insert(id, number)
+        {
+            bail!(
+                "transactions {first_number} and {number} have the same id {id}, which executes \
+                 only once, so nothing was submitted; remove one, or sign it with the next --nonce"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Prints and returns the report of each of `transactions`, in their order.
 async fn commit_all(
     client: &GatewayClient,
@@ -134,6 +150,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let count = transactions.len();
     // A failed `kiroa pay` at the start of a pipe leaves no input.
     ensure!(count > 0, "{} has no transaction", file.display());
+    ensure_distinct_ids(&transactions)?;
     let reports = commit_all(&client, &transactions, timeout).await?;
     let failure_count = reports.iter().filter(|it| it.status != Some(0)).count();
     let advice = match reports.iter().all(|it| it.state.is_final()) {

@@ -31,6 +31,22 @@ fn submit_commits_a_file_whose_nonces_descend() {
     assert_eq!(ids, expected);
 }
 
+#[tokio::test]
+async fn submit_refuses_a_file_that_repeats_a_transaction() {
+    let (devnet, wallets) = (Devnet::start(""), Wallets::new(2));
+    let lines = [0, 1, 0].map(|nonce| hex::encode(wallets.sign_payment(0, 1, nonce, 5)));
+    fs::write(devnet.directory.path().join("payments"), lines.join("\n")).unwrap();
+    let arguments = format!(
+        "transaction submit payments --gateway http://{}",
+        devnet.address
+    );
+    let cause = "transactions 1 and 3 have the same id";
+    assert_refused(&mut devnet.create_tool(&arguments), cause);
+    // The command has not used nonce 0.
+    let report = devnet.commit_one(&wallets.sign_payment(0, 1, 0, 6)).await;
+    assert_eq!(report.status, Some(0));
+}
+
 #[test]
 fn version_shows_the_latest_rules() {
     let output = String::from_utf8(run_successfully(&mut create_command("--version"))).unwrap();
