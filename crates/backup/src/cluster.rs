@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -32,6 +33,8 @@ use crate::{
 const LOG_OBJECT_BYTES: usize = 32 << 20;
 /// A log object has at most this many blocks, so that its index stays small.
 const MAX_OBJECT_BLOCKS: u64 = 1024;
+/// A replica holds its log for 60 s after a request.
+const HOLD_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The pause before a silent leader or partition is asked again.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -339,6 +342,20 @@ impl ClusterReader {
             })
         })?;
         Ok(self.query_heights().map_or(0, |heights| *heights.end()))
+    }
+
+    /// Runs `operation`, and renews the hold on the log from `first_height` on while that takes long.
+    pub(crate) fn hold_log_during<T>(&self, first_height: u64, operation: impl FnOnce() -> T) -> T {
+        thread::scope(|scope| {
+            let (_stop_sender, stop) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while stop.recv_timeout(HOLD_RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    // The next request for blocks reports a failure that lasts.
+                    self.hold_log(first_height).ok();
+                }
+            });
+            operation()
+        })
     }
 
     /// Fetches a log object that begins with the block of the first of `heights`.

@@ -264,7 +264,9 @@ impl BackupWriter {
             self.write_head(self.head)?;
         }
         (self.log_checker.progress).remove_heights_above(parent.get_height());
-        let byte_count = batch.write_to(&self.store)?;
+        let next_height = parent.get_height() + 1;
+        let byte_count =
+            (self.cluster).hold_log_during(next_height, || batch.write_to(&self.store))?;
         self.metrics.0.lock().written_bytes += byte_count as u64;
         self.catalog.insert_log_object(batch.get_name());
         Ok(self
@@ -401,7 +403,12 @@ impl BackupWriter {
             self.next_piece_at = requested_at + duration;
         }
         let start = Instant::now();
-        let (name, byte_count) = write_part(&self.store, height, segments)?;
+        let log_height = self
+            .log_end
+            .as_ref()
+            .map_or(height, RootedHeader::get_height);
+        let write = || write_part(&self.store, height, segments);
+        let (name, byte_count) = self.cluster.hold_log_during(log_height + 1, write)?;
         self.part_bytes = compute_part_bytes(byte_count, start.elapsed());
         self.metrics.0.lock().written_bytes += byte_count as u64;
         self.catalog.insert_part(name);

@@ -411,3 +411,34 @@ fn log_catches_up_before_a_base_gets_its_next_part() {
     });
     assert!(log_time <= part_time);
 }
+
+#[test]
+fn replicas_hold_their_log_during_the_slow_write_of_a_part() {
+    /// One request holds the log for 60 s.
+    const WRITE_DURATION: Duration = Duration::from_secs(65);
+    let fixture = Fixture::start("dense", &format!("--shards 1 --partitions 1 {SHORT_LOG}"));
+    let (location, marker) = (
+        get_location(&fixture),
+        fixture.directory.path().join("hang"),
+    );
+    back_up_prefix(&fixture, 1, "");
+    fixture.submit_prefix(2);
+    fs::write(&marker, "").unwrap();
+    let library = fixture.compile_library("backup/hung_part.c");
+    let mut command = create_backup_command(&fixture, "--base-interval 0s");
+    command.envs([("LD_PRELOAD", &library), ("HUNG_PARTS", &marker)]);
+    let _backup = Process(command.spawn().unwrap());
+    wait_until("the write of a part hangs", || {
+        !list_files(&location.join("segments/000000000002")).is_empty()
+    });
+    std::thread::sleep(WRITE_DURATION);
+    (3..=10).for_each(|height| fixture.submit_prefix(height));
+    fs::remove_file(marker).unwrap();
+    let list_heights = || list_covered_heights(create_restore_command(&location, ""));
+    wait_until("the backup covers the last block", || {
+        list_heights()
+            .last()
+            .is_some_and(|it| it.ends_with("to 10"))
+    });
+    assert_eq!(list_heights(), ["1 to 10"]);
+}
