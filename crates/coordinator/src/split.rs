@@ -58,6 +58,8 @@ pub(crate) struct Split {
     previous_lag: Duration,
     /// While commits are throttled, the time for one block in the previous measurement.
     block_time: Option<Duration>,
+    /// Whether a majority of every child has finished this measurement within the response timeout.
+    is_majority_prompt: bool,
     /// The revision of each shard's `cluster.toml`.
     shard_revisions: BTreeMap<u16, u64>,
 }
@@ -72,6 +74,7 @@ impl Split {
             backoff: Backoff::default(),
             previous_lag: Duration::MAX,
             block_time: None,
+            is_majority_prompt: false,
             shard_revisions: BTreeMap::new(),
         }
     }
@@ -140,6 +143,12 @@ impl Split {
         // A stall is no rate, so it ends a measurement, a throttle or a pause.
         if !context.can_seal || !self.holds_for_all(context, |status| !status.is_stalled) {
             self.postpone_seal(now + TIMING.heartbeat_interval);
+        }
+        if let Step::Measuring { since, height, .. } = self.step
+            && now - since <= TIMING.response_timeout
+        {
+            let has_block = |it: &Replica| it.status().map_or(0, get_durable_height) >= height;
+            self.is_majority_prompt = self.children.has_all_majorities(has_block);
         }
         match self.step {
             Step::Idle { until } if now >= until => self.start_measurement(context),
@@ -212,6 +221,7 @@ impl Split {
         let height = context.committed.version.height;
         let heights = self.children.iter_members().filter_map(Replica::status);
         let lowest_height = heights.map(get_durable_height).min().unwrap_or(height);
+        self.is_majority_prompt = false;
         self.step = Step::Measuring {
             since: context.now,
             height,
@@ -238,7 +248,9 @@ impl Split {
             return self.pause_commits(self.get_max_pause(), context);
         }
         // Children that still gain on the load will need neither a longer pause nor a throttle.
-        if self.block_time.is_some() || (lag >= previous_lag && lag > TIMING.response_timeout) {
+        // A slow minority is a fault, which must delay no block.
+        let is_overloaded = lag > TIMING.response_timeout && !self.is_majority_prompt;
+        if self.block_time.is_some() || (lag >= previous_lag && is_overloaded) {
             tracing::warn!(
                 ?lag,
                 block_count,

@@ -164,6 +164,23 @@ fn failing_disk_of_a_child_throttles_no_commit() {
     assert_scenario_passes(scenario, &["split.completed"]);
 }
 
+/// The other replicas of its partition follow the load, so the split waits for this one instead.
+#[test]
+fn slow_link_of_one_child_throttles_no_commit() {
+    let current_nodes = NodeSet::Complement(NodeSet::Shards.into());
+    let late_frames = delay_inbound_frames(600);
+    let faults = vec![
+        create_fault(0..2500, current_nodes, FaultKind::Split),
+        create_fault(1500..15_000, name_replica(1, 1002), late_frames),
+    ];
+    let mut scenario = build_scenario(build_topology(2, 2, 1, 3), millis(15_000), faults);
+    scenario.phases[1].client_interval = Some(millis(200));
+    limit_latency(&mut scenario);
+    let storage = &mut scenario.options.replica.storage;
+    (storage.retained_block_count, storage.max_retained_bytes) = (1024, 1 << 30);
+    assert_scenario_passes(scenario, &["split.completed"]);
+}
+
 /// Returns whether the parents are sealed within 60 s of load, while the only replica of each child has
 /// the fault `kind`. The split must finish once that ends.
 fn is_sealed_under_load(kind: FaultKind, max_piece_bytes: usize) -> bool {
