@@ -1,6 +1,9 @@
 //! What the nodes that answer know about one history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use kiroa_state_service::ReplicaEvidence;
 use kiroa_storage::CommittedHeader;
@@ -9,7 +12,7 @@ use kiroa_types::{
     QuorumBasis, RecordPosition, StateVersion, SubtreeRoot, VoterAnswer,
 };
 
-use crate::{Objection, Plan, PlanError};
+use crate::{Objection, Plan, PlanError, get_durable_height};
 
 /// A version that a node knows to be committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -156,6 +159,40 @@ impl Survey {
         children.is_some_and(|children| {
             !(0..children.count_partitions()).all(|it| has_quorum(children, it))
         })
+    }
+
+    /// Returns the highest height that `get_height` gives for some replica of every partition.
+    fn find_common_height(&self, get_height: fn(&ReplicaEvidence) -> Option<u64>) -> Option<u64> {
+        let heights = (self.partitions.iter()).map(|it| it.values().filter_map(get_height).max());
+        heights.min()?
+    }
+
+    /// Returns the committed heights that the children of an unfinished split have in every partition,
+    /// and the surveyed parents do not. Only an export can save them.
+    pub fn find_heights_of_children(&self) -> Option<RangeInclusive<u64>> {
+        let children = (self.other_layout.as_ref())
+            .filter(|it| it.partitions.len() > self.partitions.len())?;
+        let last_height =
+            children.find_common_height(|it| Some(it.headers.last()?.get_height()))?;
+        let first_height = (self.find_common_height(get_durable_height)).map_or(0, |it| it + 1);
+        Some(first_height..=last_height).filter(|it| !it.is_empty())
+    }
+
+    /// Returns the survey of the children if only they have `height`, and otherwise this one. That of the
+    /// children shows nothing about later heights, because the parents may have committed more.
+    #[cfg(feature = "cluster")]
+    pub(crate) fn select_layout(self, height: Option<u64>) -> Self {
+        let heights = self.find_heights_of_children();
+        match heights
+            .zip(height)
+            .is_some_and(|(heights, height)| heights.contains(&height))
+        {
+            true => Self {
+                other_histories: self.other_histories,
+                ..*self.other_layout.expect("the children have `height`")
+            },
+            false => self,
+        }
     }
 
     /// As [`Self::iter_replicas`], in both layouts of a split.

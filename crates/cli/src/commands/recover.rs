@@ -220,6 +220,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         check_attachment(&survey)?;
         return report_outcome(recovery.client(), has_coordinator).await;
     }
+    if let Some(height) = survey.find_heights_of_children().map(|it| *it.end()) {
+        writeln!(
+            output,
+            "\nThe children of the split have height {height} in every partition, but a recovery can use only the parents, which lack it. To keep those blocks, do not recover: run `kiroa snapshot export --height {height}`, and import that snapshot."
+        )?;
+    }
     let plan = recovery
         .create_plan(&survey)
         .context("nothing was changed")?;

@@ -93,7 +93,7 @@ impl ExportSource {
         };
         let client = open_client(options.get_replica_timeout(), None)?;
         let transfer_client = open_client(options.timeout, Some(client.history_id()))?;
-        let layout = runtime.block_on(find_current_layout(&client));
+        let layout = runtime.block_on(find_current_layout(&client, options.exact_height));
         let partitions = 0..client.get_config().count_partitions(layout);
         if options.partitions.is_empty() {
             options.partitions.extend(partitions.clone());
@@ -161,7 +161,10 @@ impl ExportSource {
     /// Returns whether the children of the partitions that it reads have taken over.
     fn is_layout_retired(&self) -> bool {
         self.client.get_config().get_partition_id(0).layout > self.layout
-            && self.runtime.block_on(find_current_layout(&self.client)) > self.layout
+            && self
+                .runtime
+                .block_on(find_current_layout(&self.client, None))
+                > self.layout
     }
 
     /// Makes the next request for `partition` go to another replica first.
@@ -323,7 +326,8 @@ impl ExportSource {
         let mut survey = surveyor
             .survey_cluster(report_wait)
             .await
-            .map_err(convert_refusal)?;
+            .map_err(convert_refusal)?
+            .select_layout(self.options.exact_height);
         if survey.count_partitions() != self.get_partitioning().partition_count() {
             return Err(convert_refusal(
                 "the partitions have just been split; export again",

@@ -165,8 +165,9 @@ async fn survey_nodes(client: &Client, excluded_nodes: &[NodeId]) -> Result<Surv
     Ok(survey)
 }
 
-/// Returns the layout in which blocks commit. During a split it asks the replicas.
-pub(super) async fn find_current_layout(client: &Client) -> u16 {
+/// Returns the layout in which blocks commit, or the children's if only they have `exact_height`. During a
+/// split it asks the replicas.
+pub(super) async fn find_current_layout(client: &Client, exact_height: Option<u64>) -> u16 {
     let config = client.get_config();
     let layout = config.get_partition_id(0).layout;
     if config.parents.is_empty() {
@@ -190,6 +191,7 @@ pub(super) async fn find_current_layout(client: &Client) -> u16 {
     });
     let answers = join_all(calls).await.into_iter().flatten();
     let survey = Survey::from_answers(client.history_id(), &config.list_members(), answers);
+    let survey = survey.select_layout(exact_height);
     layout - u16::from(survey.count_partitions() < config.count_partitions(layout))
 }
 

@@ -100,6 +100,40 @@ fn child_of_an_unfinished_split_is_a_witness_for_an_export_a_recovery_and_an_ele
     fixture.wait_for_refusal(STALE_CAUSE);
 }
 
+#[test]
+fn recover_names_the_export_of_blocks_that_only_the_children_of_a_split_have() {
+    let layout = "--shards 1 --partitions 1 --replicas 1 --coordinators 1";
+    let mut fixture = Fixture::start("dense", layout);
+    fixture.submit_prefix(3);
+    fixture.wait_for_logged_header(RESTORED, 3);
+    let copy = fixture.stop_and_read_files(RESTORED);
+    fixture.supervisor.start_node(RESTORED).unwrap();
+    fixture.submit_prefix(8);
+    let children = fixture.change_cluster("split");
+    // The children never run together, so they cannot take over.
+    for &child in &children {
+        fixture.supervisor.start_node(child).unwrap();
+        fixture.wait_for_admission(child);
+        wait_for_known_height(&fixture, child, 8);
+        fixture.supervisor.stop_nodes([child]).unwrap();
+    }
+    let nodes = fixture.supervisor.list_running_nodes();
+    fixture.supervisor.kill_nodes(nodes).unwrap();
+    fixture.restart_with_files(RESTORED, &copy);
+    fixture.supervisor.start_nodes(children.clone()).unwrap();
+    wait_for_known_height(&fixture, RESTORED, 3);
+    for &child in &children {
+        wait_for_known_height(&fixture, child, 8);
+    }
+    let cause = "knows that height 8 is committed";
+    let output = assert_refused(&mut fixture.create_command("recover --yes"), cause).stdout;
+    let output = String::from_utf8_lossy(&output);
+    assert!(output.contains("snapshot export --height 8`"), "{output}");
+    let exported = crate::snapshot::ExportedFile::export_with(&fixture, "--height 8");
+    assert_eq!(exported.get_height(), 8);
+    exported.assert_import_continues(layout);
+}
+
 /// Two of the three disks are faulty, and no node is left that has heard of the later blocks.
 #[test]
 fn old_disk_beside_an_empty_replica_or_in_a_recovery_is_refused_by_a_client_with_a_height() {
