@@ -22,7 +22,9 @@ two healthy replicas of three, and later with three of four.
 | Skip it for the third or fifth voter. | Four replicas kept the regression. Both attempts reasoned about when the guess was harmless, and left the guess. |
 | **Ask the shard.** | Its status already listed the voters whose address it lacks, and now lists the learners too. A status that is later than the learner's first listing, and omits it, shows that the shard has the address. No message changed. |
 
-A shard of `71430b70` lists no learner, so it delays no promotion, as in that release.
+A shard of `71430b70` lists no learner, so it delays no promotion, as in that release. Trusting the list only under protocol 7 would bring both regressions back until the upgrade is finalized.
+
+A further model-run test paused the only shard: no shard then had work, so the condition held trivially. While none has work, every shard now counts (`new_replica_waits_for_the_shards_while_none_is_reachable`).
 
 **Tests.** `demoted_replica_of_four_votes_again_after_a_restart_although_a_shard_lacks_a_revision`, its twin with three, `replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses`,
 `new_replica_waits_for_the_shards_after_a_restart_of_the_leader` and `learner_without_an_address_is_reported`.

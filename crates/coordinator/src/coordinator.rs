@@ -277,7 +277,11 @@ impl Coordinator {
         // Only the promotion of a learner depends on the shards, and selecting them takes time.
         let has_learner =
             (self.replicas.iter_partitions()).any(|it| !it.record().learners.is_empty());
-        let shards = has_learner.then(|| self.select_shards().shards);
+        let shards = has_learner.then(|| match self.select_shards().shards {
+            // Any shard may be the first to return.
+            shards if shards.is_empty() => Vec::from_iter(self.health.iter_members()),
+            shards => shards,
+        });
         let shard_statuses = (shards.into_iter().flatten()).map(|it| self.health.get_status(it));
         let context = &MembershipContext {
             attempts_revision: self.pipeline.get_live_attempts().revision,

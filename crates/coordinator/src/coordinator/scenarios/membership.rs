@@ -602,6 +602,22 @@ fn demoted_replica_of_four_votes_again_after_a_restart_although_a_shard_lacks_a_
 }
 
 #[test]
+fn new_replica_waits_for_the_shards_while_none_is_reachable() {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".e");
+    fixture.set_target(&[1]);
+    fixture.shard_revision = Some(0);
+    fixture.run_milliseconds(1000);
+    let (peer, is_reachable) = (SHARD, false);
+    fixture.send_input(
+        fixture.coordinator.now,
+        Input::Reachability { peer, is_reachable },
+    );
+    fixture.run_milliseconds(1000);
+    assert_eq!(fixture.list_voters(), [0]);
+}
+
+#[test]
 fn new_replica_waits_for_the_shards_after_a_restart_of_the_leader() {
     let mut fixture = start_leader("v");
     fixture.start_replicas(".e");
