@@ -19,6 +19,7 @@ This entry also covers K34, which is the first inclusion.
 - **Limits.** A freeze or minimum fee in an uncommitted ancestor counts only if the pool has that transaction. A replaced issuer's free transactions can follow its replacement into a block (`free_transaction_of_a_replaced_issuer_enters_no_block`, an expected failure). A lane waits for the result of an ancestor's transaction that the pool lacks.
 - **Tests.** `payments_that_another_transaction_leaves_unpaid_enter_no_block_and_are_removed`, `random_operations_yield_only_paying_transactions_and_leave_no_executable_one_behind`,
   `no_block_has_a_payment_that_a_sponsored_sweep_or_a_freeze_has_left_unpaid`.
-- **A new issuer.** A later model-run test found that a freeze by an issuer of the same block did not count, because admission had read it as not permitted. After a permitted change of an issuer or the authority, the builder now counts
-  every stored restriction of that asset, so others can delay an account only beside such a change (`freeze_by_an_issuer_of_the_same_block_lets_no_unpaid_payment_into_it`).
+- **A new issuer.** A later model-run test found that a freeze by an issuer of the same block did not count, because admission had read it as not permitted. That is open (`freeze_by_an_issuer_of_the_same_block_lets_no_unpaid_payment_into_it`, an expected failure).
+  Counting every stored restriction after a change of an issuer was tried and withdrawn: a model-run test of the mempool showed that the issuer of asset 0 could then keep every asset's payments out of each block,
+  with a `set-issuer` and a failing `set-min-fee` (`unpermitted_min_fee_after_a_change_of_the_issuer_delays_no_payment`). A fix must project who holds which role.
 - **Cost.** About four more look-ups for each transaction in the builder and in a commit. A commit with a restriction visits every entry, and one with an uncovered payer every queue. A change of the minimum fee of asset 0 has the whole pool checked again.

@@ -11,8 +11,6 @@ pub(crate) struct Projection<'a> {
     /// Those that differ from the pool's.
     bounds: HashMap<AccountId, BalanceBounds>,
     restrictions: HashSet<Restriction>,
-    /// The assets of each [`Restriction::Permission`], after which any sender may be permitted.
-    reassigned_assets: HashSet<u32>,
 }
 
 impl<'a> Projection<'a> {
@@ -21,7 +19,6 @@ impl<'a> Projection<'a> {
             pool,
             bounds: HashMap::default(),
             restrictions: HashSet::default(),
-            reassigned_assets: HashSet::default(),
         }
     }
 
@@ -61,7 +58,7 @@ impl<'a> Projection<'a> {
 
     /// Applies a transaction in the block of `context`, with every status that it can get. Unless
     /// `is_nonce_used`, that includes those without a fee. Its restriction counts only if the pool
-    /// has its `entry` and that may be permitted, because anyone could otherwise keep an account out of the
+    /// has its `entry` and that is permitted, because anyone could otherwise keep an account out of the
     /// blocks.
     pub(crate) fn apply_transaction(
         &mut self,
@@ -93,16 +90,10 @@ impl<'a> Projection<'a> {
             }
             envelope.visit_credits(|id, amount| self.project_credit(id, amount, is_certain));
         }
-        let is_reassigned = |asset| self.reassigned_assets.contains(&asset);
-        let may_be_permitted = |_: &Restriction| {
-            entry.is_some_and(|it| {
-                it.is_permitted || [charge.payer.asset, 0].map(is_reassigned).contains(&true)
-            })
-        };
-        match envelope.derive_restriction().filter(may_be_permitted) {
-            None => {}
-            // As a restriction, it would let an issuer delay its own replacement in every block.
-            Some(Restriction::Permission(asset)) => drop(self.reassigned_assets.insert(asset)),
+        let is_permitted = entry.is_some_and(|it| it.is_permitted);
+        match envelope.derive_restriction().filter(|_| is_permitted) {
+            // An issuer could otherwise delay its own replacement, by changing itself in every block.
+            None | Some(Restriction::Permission(_)) => {}
             Some(restriction) => drop(self.restrictions.insert(restriction)),
         }
     }

@@ -769,6 +769,7 @@ fn appoint_issuer(fields: Fields, operation: impl Fn(&[Address; 4]) -> Operation
 }
 
 #[test]
+#[should_panic(expected = "unpaid transactions")]
 fn freeze_by_an_issuer_of_the_same_block_lets_no_unpaid_payment_into_it() {
     let by_successor = Fields {
         sender: 1,
@@ -777,8 +778,27 @@ fn freeze_by_an_issuer_of_the_same_block_lets_no_unpaid_payment_into_it() {
     };
     let mut chain = appoint_issuer(by_successor, |it| Operation::SetFrozen(&it[0], true));
     chain.admit_all(&[chain.sign_payment(Fields { asset: 1, ..FIRST }, 1)]);
-    assert_eq!(chain.commit_next_block(), [0, 0]);
+    assert_eq!(chain.commit_next_block(), [0, 0], "unpaid transactions");
     assert_eq!(chain.pool.count_transactions(), 0);
+}
+
+#[test]
+fn unpermitted_min_fee_after_a_change_of_the_issuer_delays_no_payment() {
+    let mut chain = Chain::new();
+    let create_fields = |sender, asset, fee| Fields {
+        sender,
+        asset,
+        fee,
+        ..FIRST
+    };
+    let appointment = Operation::SetIssuer(&chain.addresses[1]);
+    chain.admit_all(&[
+        chain.sign_operation(create_fields(ISSUER, 0, 10), appointment),
+        chain.sign_operation(create_fields(1, 0, 9), Operation::SetMinFee(5)),
+        chain.sign_payment(create_fields(0, 1, 1), 1),
+    ]);
+    let statuses = chain.commit_next_block();
+    assert_eq!(statuses, [0, Status::Unauthorized as u8, 0]);
 }
 
 #[test]
