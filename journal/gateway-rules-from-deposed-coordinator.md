@@ -10,10 +10,10 @@
 - **Test.** `gateway/gateway_takes_rules_from_deposed_coordinator.py`.
 - **Cost.** One status call for each block, concurrent with the existing call. It was not measured.
 
-## The first block of rules 2 lacks its timestamp
+## The first block of rules 2 lacks its timestamp (open)
 
 - **Symptom.** In 5 of 22 devnets whose nodes restarted by themselves at the scheduled height, that block had `timestamp_ms` 0.
 - **Cause.** The coordinator reports its old schedule just before that restart.
-- **Fix.** The sequencer also heeds its own `cluster.toml`, if that agrees with the running schedule below the block.
-- **Limit.** A sequencer whose bundle lacks the schedule can still miss it.
-- **Test.** `published_schedule_counts_only_for_the_first_block_that_it_changes`.
+- **Withdrawn.** The sequencer also heeded its own `cluster.toml`. A model-run test of the sequencer showed that a refused or unpublished schedule then put a timestamp into a block of rules 1,
+  which [prevents a rebuild without checksums](sequencer-postponed-rules.md). A fix needs the coordinator to report the schedule that it has accepted.
+- **Test.** `gateway/first_block_of_rules_2_has_no_timestamp.py`, an expected failure that depends on the race.

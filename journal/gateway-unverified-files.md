@@ -10,8 +10,9 @@
   table and journal, and the sequence numbers' range. A database whose keyspace lacks `current` is created again. Other changes of a sequence number are harmless, or fail the count of writes.
 - **Rejected.** The manifest has a checksum of each whole table, but verifying those reads the whole index at each start.
 - **Limits.**
-  - A table or journal from the same stripe of another index passes, and so does a journal without any hashed key.
-  - The rejections have no numbered writes, so damage to their journal or the loss of their `current` forgets some. Such an id may be `unknown` again.
+  - A table or journal from the same stripe of another index passes, and so does a journal without any hashed key (`table_from_the_same_stripe_of_another_index_is_refused`, an expected failure).
+  - The rejections have no numbered writes, so damage to their journal or the loss of their `current` forgets some. Such an id may be `unknown` again
+    (`damage_to_the_journal_of_the_rejections_forgets_none`, an expected failure).
   - Only with debug assertions, `fjall` panics if the two lengths of a journal's value differ.
 - **Tests.** `damage_to_any_file_of_a_stripe_gives_right_answers_or_names_the_stripe` and its twin now have several compacted tables, exchange and replace files, and start twice.
   `databases_that_exchanged_their_names_are_refused`. `incomplete_table_that_no_manifest_lists_is_ignored` guards against a false refusal.

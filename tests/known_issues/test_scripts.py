@@ -38,6 +38,7 @@ BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]
 # Their issues are fixed, so they must pass.
 FIXED_SCRIPTS = ["gateway/gateway_takes_rules_from_deposed_coordinator"]
 OTHER_SCRIPTS = [
+    "gateway/first_block_of_rules_2_has_no_timestamp",
     "gateway/stalled_uploads_refuse_large_requests",
     "membership/older_leader_stops_commits_without_one_replica",
 ]

@@ -12,7 +12,7 @@ use std::{
 use kiroa_client::{ApiError, BlockResult, Client, ClientError, Submission};
 use kiroa_ledger::GenesisRecords;
 use kiroa_mempool::{BlockLimits, MempoolOptions};
-use kiroa_types::{BlockContext, Header, Rules, StateVersion};
+use kiroa_types::{BlockContext, Header, StateVersion};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, MissedTickBehavior, interval, sleep},
@@ -126,17 +126,6 @@ fn read_genesis_version(
     Ok(Some(Header::from_genesis_root(root).version))
 }
 
-/// Returns the version of the next block, of `height`. A coordinator reports its `running` schedule until
-/// it restarts for the first block that the `published` one changes.
-fn predict_rules_version(running: &Rules, published: &Rules, height: u64) -> u32 {
-    match published.check_against(running, height - 1) {
-        Ok(()) => published
-            .get_version(height)
-            .max(running.get_version(height)),
-        Err(_) => running.get_version(height),
-    }
-}
-
 impl Sequencer {
     /// Opens or creates the block file at `log_path`, and commits the blocks that the cluster lacks,
     /// up to its halt height.
@@ -240,10 +229,9 @@ impl Sequencer {
     async fn read_timestamp(&self, height: u64) -> Result<Option<u64>, ClientError> {
         // The client's bundle may lack the coordinator's schedule.
         let rules = retry_call(|| self.client.get_runtime()).await?.rules;
-        let version = predict_rules_version(&rules, &self.client.get_config().rules, height);
         let elapsed = SystemTime::UNIX_EPOCH.elapsed().ok();
         Ok(elapsed
-            .filter(|_| version >= 2)
+            .filter(|_| rules.get_version(height) >= 2)
             .map(|it| it.as_millis() as u64))
     }
 
@@ -284,19 +272,5 @@ impl Sequencer {
             self.mempool.handle_commit(&block, &result);
             committed_at = Instant::now();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn published_schedule_counts_only_for_the_first_block_that_it_changes() {
-        let (old, new) = (Rules::default(), Rules::default().with_version(5, 2));
-        let predict_versions =
-            |running, published| [4, 5, 6].map(|it| predict_rules_version(running, published, it));
-        assert_eq!(predict_versions(&old, &new), [1, 2, 1]);
-        assert_eq!(predict_versions(&new, &old), [1, 2, 2]);
     }
 }

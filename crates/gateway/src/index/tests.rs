@@ -485,6 +485,47 @@ fn databases_that_exchanged_their_names_are_refused() {
 }
 
 #[test]
+#[should_panic(expected = "the stripe has another chain's entries")]
+fn table_from_the_same_stripe_of_another_index_is_refused() {
+    let fixtures = [Fixture::new(), Fixture::with_funded_address(&PAYEE)];
+    let balance_key = RecordId::Balance(0, &PAYEE).derive_key();
+    let name = format!("index/stripe-{}", find_stripe(&Hash(balance_key.0)));
+    let [target, source] = fixtures.each_ref().map(|fixture| {
+        drop(fixture.open_index(0).unwrap());
+        compact_database(&fixture.get_path(&name));
+        drop(fixture.open_index(1).unwrap());
+        fixture.get_path(&name)
+    });
+    let mut files = Vec::new();
+    read_files(&source.join("keyspaces/1/tables"), &mut files);
+    for (path, bytes) in files {
+        fs::write(target.join(path.strip_prefix(&source).unwrap()), bytes).unwrap();
+    }
+    if let Ok(index) = fixtures[0].open_index(1)
+        && let Ok(balance) = index.read_counter(&balance_key, 0)
+    {
+        assert_eq!(balance, 0, "the stripe has another chain's entries");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rejection is forgotten")]
+fn damage_to_the_journal_of_the_rejections_forgets_none() {
+    let (fixture, id) = (Fixture::new(), Hash([1; 32]));
+    let index = fixture.open_index(0).unwrap();
+    (index.store_rejections(&[(id, ErrorDetail::new("expired", ""))])).unwrap();
+    drop(index);
+    let path = fixture.get_path("index/rejections/0.jnl");
+    let journal = File::options().write(true).open(path).unwrap();
+    journal.write_all_at(&[0; 512], 0).unwrap();
+    if let Ok(index) = fixture.open_index(0)
+        && let Ok(rejection) = index.find_rejection(&id)
+    {
+        assert!(rejection.is_some(), "the rejection is forgotten");
+    }
+}
+
+#[test]
 fn incomplete_table_that_no_manifest_lists_is_ignored() {
     let fixture = Fixture::new();
     drop(fixture.open_index(BLOCK_COUNT).unwrap());

@@ -159,8 +159,14 @@ impl BlockLog {
             if !is_proven && block.transaction_count() > 0 {
                 return Err(BlockLogError::UnprovenChain(height));
             }
+            // No chain has fixed the rules of a block that still awaits its first commit, and the
+            // schedule may have changed since its append.
+            let is_pending = height == cluster.committed.version.height + 1
+                && self.checksums.get_history_id() == Some(cluster.history_id)
+                && scan.reader.offset() == self.blocks.get_length()?;
             let version = match self.checksums.read_result(height)? {
                 Some(result) => Some(result.rules_version),
+                None if is_pending => None,
                 None => needs_rules_2(&block).then_some(2),
             };
             if let Some(version) = version.filter(|&it| it != cluster.rules.get_version(height)) {

@@ -370,6 +370,51 @@ fn replay_stops_before_other_rules_and_at_another_result() {
     }
 }
 
+/// Returns a log whose uncommitted block 2 was built for rules 2, and its cluster with rules 1.
+fn postpone_rules_of_logged_block() -> (Fixture, Cluster, Vec<Block>) {
+    let (mut blocks, mut cluster) = (create_chain(&[1, 1, 1]), Cluster::new(&[]));
+    blocks[1] = create_block(2, &[encode_timestamp(7).to_vec()]);
+    cluster.rules = "1,2@2".parse().unwrap();
+    let fixture = Fixture::with_commits(&mut cluster, &blocks[..1]);
+    let mut log = fixture.open_log().unwrap();
+    log.end_offset = encode_blocks(&blocks[..1]).len() as u64;
+    log.append_block(&blocks[1]).unwrap();
+    cluster.rules = "1,2@1000".parse().unwrap();
+    (fixture, cluster, blocks)
+}
+
+#[test]
+fn uncommitted_last_block_follows_a_postponed_schedule_only_on_its_own_cluster() {
+    let (fixture, mut cluster, blocks) = postpone_rules_of_logged_block();
+    let error = fixture.assert_refused(&Cluster::restore(&blocks[..1], true));
+    assert!(matches!(error, BlockLogError::OtherRules { height: 2, .. }));
+    fixture.run_sequencer(&mut cluster, &blocks).unwrap();
+    assert_eq!(cluster.headers, Cluster::new(&blocks).headers);
+    assert_eq!(
+        fixture.open_log().unwrap().find_rules_change().unwrap(),
+        None
+    );
+    let mut rebuilt = Cluster::new(&[]);
+    fixture.run_sequencer(&mut rebuilt, &[]).unwrap();
+    assert_eq!(rebuilt.headers, cluster.headers);
+}
+
+#[test]
+fn replay_on_the_same_cluster_stops_before_other_rules() {
+    let (fixture, cluster, blocks) = postpone_rules_of_logged_block();
+    fixture.replace_files(&encode_blocks(&blocks), &fixture.read_file(CHECKSUM_NAME));
+    let error = fixture.assert_refused(&cluster);
+    assert!(matches!(error, BlockLogError::OtherRules { height: 2, .. }));
+}
+
+#[test]
+#[should_panic(expected = "OtherRules")]
+fn file_without_checksums_rebuilds_a_chain_with_a_postponed_schedule() {
+    let (_, _, blocks) = postpone_rules_of_logged_block();
+    let fixture = Fixture::new(&encode_blocks(&blocks));
+    fixture.run_sequencer(&mut Cluster::new(&[]), &[]).unwrap();
+}
+
 #[test]
 fn restored_cluster_continues_only_a_complete_log_of_its_own_chain() {
     // Both chains have the same empty block at the restored height.
