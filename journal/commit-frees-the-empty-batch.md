@@ -9,3 +9,4 @@
 **Test.** `equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup`, which was an expected failure with 83 backups.
 
 **Remains.** Equal batches with transactions are still freed together. [Counting their uploads](sweep-after-progress-based-demotion.md) kept the batch of a repeated call for too long.
+`equal_batches_with_transactions_that_are_preloaded_for_successive_blocks_need_no_backup` is expected to fail.

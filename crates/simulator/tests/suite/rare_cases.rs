@@ -7,11 +7,11 @@ use kiroa_simulator::{
     DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Scenario, Trigger, Workload,
     trace_scenario,
 };
-use kiroa_types::NodeId::Shard;
+use kiroa_types::{Block, BlockContext, NodeId::Shard, encode_batch};
 
 use crate::support::{
     assert_run_passes, assert_scenario_passes, build_scenario, build_topology, create_fault,
-    millis, name_replica,
+    load_vector, millis, name_replica,
 };
 
 const MAX_SEED_COUNT: u64 = 1000;
@@ -140,13 +140,10 @@ fn stalled_slices_of_one_shard_get_their_backups_together_without_credit() {
     });
 }
 
-/// Seed 57007670 at `7ea1eb7c`: small blocks have equal batches, because some are empty.
-#[test]
-fn equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup() {
+/// Preloads the batches of bursts of blocks, after `edit_workload`.
+fn assert_preloaded_bursts_need_no_backup(edit_workload: impl FnOnce(&mut Workload)) {
     let mut scenario = build_scenario(build_topology(1, 2, 1, 1), millis(2000), Vec::new());
-    if let Workload::Generated(traffic) = &mut scenario.workload {
-        traffic.max_transactions = 2;
-    }
+    edit_workload(&mut scenario.workload);
     scenario.options.coordinator.pipeline_depth = 1;
     let client = &mut scenario.client;
     (client.interval, client.burst_length) = (millis(100), 4);
@@ -157,6 +154,33 @@ fn equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup() {
     let coverage = assert_scenario_passes(scenario, &["client.batch_manifest"]);
     let backup_count = coverage.get_count("node.backup_slices");
     assert_eq!(backup_count, 0, "backups without a fault");
+}
+
+/// Seed 57007670 at `7ea1eb7c`: small blocks have equal batches, because some are empty.
+#[test]
+fn equal_batches_that_are_preloaded_for_successive_blocks_need_no_backup() {
+    assert_preloaded_bursts_need_no_backup(|workload| {
+        if let Workload::Generated(traffic) = workload {
+            traffic.max_transactions = 2;
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "backups without a fault")]
+fn equal_batches_with_transactions_that_are_preloaded_for_successive_blocks_need_no_backup() {
+    let (genesis, blocks) = load_vector("tiny");
+    let transactions = Vec::from_iter(blocks.iter().flat_map(Block::iter_transactions));
+    let create_block = |height| {
+        let context = BlockContext {
+            height,
+            fee_recipient: [0; 32],
+        };
+        let batches = [0, 1, 2].map(|index| encode_batch(&transactions[index..=index]));
+        Block::from_batches(context, &batches).unwrap()
+    };
+    let blocks = Vec::from_iter((1..=40).map(create_block));
+    assert_preloaded_bursts_need_no_backup(|it| *it = Workload::Fixed { genesis, blocks });
 }
 
 /// Seed 56000263 at `7ea1eb7c`. A voter of the new history loses its disk before its host has the
