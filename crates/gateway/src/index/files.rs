@@ -77,7 +77,8 @@ pub(super) fn has_keyspace(path: &Path) -> io::Result<bool> {
 }
 
 /// Compares the manifest, which lists the tables of `keyspace`, with its checksum in `current`.
-fn verify_manifest(keyspace: &Path) -> Result<(), Damage> {
+/// Returns its version.
+fn verify_manifest(keyspace: &Path) -> Result<u64, Damage> {
     let (version, checksum) = verify_path(&keyspace.join("current"), |path| {
         let mut file = File::open(path)?;
         let version = u64::from_le_bytes(read_array(&mut file)?);
@@ -87,7 +88,7 @@ fn verify_manifest(keyspace: &Path) -> Result<(), Damage> {
         let mut hasher = ChecksummedWriter::new(io::sink());
         hasher.write_all(&fs::read(path)?)?;
         let is_valid = hasher.checksum().into_u128() == checksum;
-        ensure_valid(is_valid, "its checksum differs from that in `current`")
+        ensure_valid(is_valid, "its checksum differs from that in `current`").map(|()| version)
     })
 }
 
@@ -162,7 +163,8 @@ fn verify_files(directory: &Path, owner: KeyOwner) -> Result<(), Damage> {
     // Without this file, `fjall` creates a database over the old one.
     verify_path(&directory.join("version"), |it| fs::metadata(it))?;
     let keyspaces = directory.join("keyspaces");
-    verify_manifest(&keyspaces.join(META_KEYSPACE))?;
+    // Version 0 names no keyspace, so `fjall` removes the others, or was interrupted in doing so.
+    let has_names = verify_manifest(&keyspaces.join(META_KEYSPACE))? > 0;
     // Table ids repeat across keyspaces, so nothing may be cached.
     let cache = Arc::new(Cache::with_capacity_bytes(0));
     for keyspace in verify_path(&keyspaces, list_directory)? {
@@ -173,7 +175,7 @@ fn verify_files(directory: &Path, owner: KeyOwner) -> Result<(), Damage> {
             ensure_valid(parse_id(path).is_some(), "its name is not a keyspace id")
         })?;
         let is_meta = keyspace.ends_with(META_KEYSPACE);
-        if !is_meta {
+        if has_names && !is_meta {
             verify_manifest(&keyspace)?;
         }
         for table in verify_path(&keyspace.join("tables"), list_directory)? {

@@ -525,6 +525,27 @@ fn damage_to_the_journal_of_the_rejections_forgets_none() {
     }
 }
 
+/// One kill left a keyspace that the meta keyspace does not name, and another interrupted its removal.
+#[test]
+fn database_with_a_partly_removed_unnamed_keyspace_opens() {
+    let directory = TempDir::new().unwrap();
+    let [complete, interrupted] = ["complete", "interrupted"].map(|it| directory.path().join(it));
+    let open_store = |path: &Path| Store::open(path, KeyOwner::Rejections, MEMTABLE_BYTES);
+    drop(open_store(&complete).unwrap());
+    drop(fjall::Database::builder(&interrupted).open().unwrap());
+    fs::create_dir(interrupted.join("keyspaces/1")).unwrap();
+    let name = "keyspaces/1/current";
+    fs::copy(complete.join(name), interrupted.join(name)).unwrap();
+    let store = open_store(&interrupted).unwrap();
+    let entries = vec![Entry::new(&PROGRESS_KEY, b"value")];
+    store.write_entries(entries, PersistMode::Buffer).unwrap();
+    drop(store);
+    let value = open_store(&interrupted)
+        .unwrap()
+        .read_latest_value(&PROGRESS_KEY);
+    assert_eq!(value.unwrap().as_deref(), Some(&b"value"[..]));
+}
+
 #[test]
 fn incomplete_table_that_no_manifest_lists_is_ignored() {
     let fixture = Fixture::new();
