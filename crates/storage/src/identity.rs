@@ -79,10 +79,9 @@ impl Identity {
         ]
     }
 
-    /// Gives `directory` the format of `protocol_version`, unless it has a later one. Builds that
-    /// lack that format then refuse it.
-    pub(crate) fn raise_version(&self, directory: &Directory, protocol_version: u16) -> Result<()> {
-        let version = get_directory_version(protocol_version);
+    /// Gives `directory` the format `version`, unless it has a later one. Builds that lack that format
+    /// then refuse it.
+    pub(crate) fn raise_version(&self, directory: &Directory, version: u32) -> Result<()> {
         if Self::read_version(directory)? >= version {
             return Ok(());
         }

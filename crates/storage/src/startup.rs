@@ -215,7 +215,7 @@ pub(crate) fn open_with_checkpoint(
             false => error,
         })?;
     // An earlier release then refuses the directory. It would take new log frames for damage.
-    identity.raise_version(directory, config.protocol_version)?;
+    identity.raise_version(directory, context.directory_version)?;
     remove_bootstrap_files(directory)?;
     Ok(match recovered {
         Some(recovered) => Opened::Recovered(recovered.into()),
@@ -235,7 +235,7 @@ pub fn open_without_base(
 ) -> Result<TransferReceiver> {
     let context = Context::new(disk, config, options);
     let identity = &config.identity;
-    identity.raise_version(&context.directory, config.protocol_version)?;
+    identity.raise_version(&context.directory, context.directory_version)?;
     let manifest = Manifest::read_from(&context.directory)?;
     TransferReceiver::resume(context, manifest.unwrap_or_default(), config.history_id)
 }

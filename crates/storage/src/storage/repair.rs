@@ -224,10 +224,7 @@ impl Storage {
     ) -> Result<Vec<(&'static str, DamageSite)>> {
         let salvage = self.get_salvage();
         let results = [
-            (
-                Identity::NAME,
-                self.restore_sealed_file(&self.context.identity)?,
-            ),
+            (Identity::NAME, self.restore_identity()?),
             (
                 Manifest::NAME,
                 self.restore_sealed_file(&checkpoints.manifest)?,
@@ -272,6 +269,16 @@ impl Storage {
         };
         self.guard_write(|| expected.write_to(directory))?;
         Ok(Some(site))
+    }
+
+    fn restore_identity(&self) -> Result<Option<DamageSite>> {
+        let (identity, directory) = (&self.context.identity, &self.context.directory);
+        let site = self.restore_sealed_file(identity)?;
+        if site.is_some() {
+            // A new file has the oldest format, so an earlier release would open the directory.
+            self.guard_write(|| identity.raise_version(directory, self.context.directory_version))?;
+        }
+        Ok(site)
     }
 
     fn restore_extent(&self) -> Result<bool> {

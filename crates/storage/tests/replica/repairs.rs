@@ -87,6 +87,16 @@ fn repair_of_a_flipped_bit_in_a_small_file_replaces_no_segment() {
 }
 
 #[test]
+fn repair_of_the_identity_keeps_the_format_of_the_directory() {
+    let (disk, replica) = create_retaining_replica();
+    let expected = disk.export_files()["identity"].clone();
+    disk.corrupt_bit("identity", 200);
+    run_scrub_pass(&replica).unwrap();
+    replica.0.storage.finish_repair(&replica.0.store).unwrap();
+    assert_eq!(disk.export_files()["identity"], expected);
+}
+
+#[test]
 fn repair_of_a_block_that_no_segment_needs_replaces_no_segment() {
     let (disk, replica) = create_retaining_replica();
     replica.complete_checkpoint();
