@@ -32,16 +32,20 @@ impl Checker {
     }
 
     /// P3: a recovery that reaches such voters keeps every commit. Children that it does not reach can
-    /// commit after its selection, and it may give those blocks up only if `has_objected_to_children`.
+    /// commit after its selection, and it may give those blocks up only if it has objected to them,
+    /// when `objection_height` was committed.
     pub(crate) fn check_recovered_header(
         &mut self,
         plan: &Plan,
-        has_objected_to_children: bool,
+        objection_height: Option<u64>,
     ) -> CheckResult {
         let (header, layout) = (plan.header, get_partition(plan.list_voters()[0].0).layout);
         let mut commits = self.commits.iter();
         let committed = commits
-            .rfind(|it| it.layout <= layout || !has_objected_to_children)
+            .rfind(|it| {
+                it.layout <= layout
+                    || objection_height.is_none_or(|height| it.header.version.height <= height)
+            })
             .expect("the base precedes every split")
             .header
             .version;

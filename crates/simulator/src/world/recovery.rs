@@ -27,8 +27,8 @@ pub(super) struct Recovery {
     pub(super) is_unfinished: bool,
     /// Whether an attempt has begun to install without a correct voter of every majority.
     may_lose_commits: bool,
-    /// Whether an attempt has begun to install a plan with [`Objection::AbsentChild`].
-    has_objected_to_children: bool,
+    /// The committed height when the last attempt began to install, if it had [`Objection::AbsentChild`].
+    objection_height: Option<u64>,
     /// Why the last survey gave no plan.
     pub(super) plan_error: Option<String>,
     /// Whether the last round of installations showed damage that `kiroa recover` reports.
@@ -243,8 +243,9 @@ impl World<'_> {
                 .collect();
         }
         self.recovery.may_lose_commits |= !self.checker.does_cover_commits(&nodes);
-        self.recovery.has_objected_to_children |=
-            (plan.objections.iter()).any(|it| matches!(it, Objection::AbsentChild(_)));
+        self.recovery.objection_height = (plan.objections.iter())
+            .any(|it| matches!(it, Objection::AbsentChild(_)))
+            .then(|| self.checker.get_committed_version().height);
         if !survey.rollback_headers.is_empty() {
             self.checker.coverage.count_event("recovery.rollback");
         }
@@ -282,9 +283,10 @@ impl World<'_> {
             ..
         } = installations;
         self.trace_line(format_args!("the recovery publishes {history_id}"));
-        let has_objected = std::mem::take(&mut self.recovery.has_objected_to_children);
+        let objection_height = self.recovery.objection_height.take();
         if !std::mem::take(&mut self.recovery.may_lose_commits) {
-            self.checker.check_recovered_header(plan, has_objected)?;
+            self.checker
+                .check_recovered_header(plan, objection_height)?;
         }
         self.recovery.is_unfinished = false;
         self.checker.coverage.count_event("recovery.published");
