@@ -189,7 +189,7 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let load = LoadArguments::create_unpaced(arguments.timeout, share.feeder_count);
     let client = Client::open(&arguments.dir, load.get_client_options())?;
     let committed = client.get_committed_header().await?;
-    let is_version_1_assumed = target
+    let runtime = target
         .check_rules(&client, committed.version.height)
         .await?;
     let (sources, heights) = check_chain(
@@ -197,7 +197,7 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
         sources,
         committed.version,
         target.lineage,
-        is_version_1_assumed,
+        target.is_version_1_assumed(&runtime),
     )
     .await?;
     let last_height = *heights.end();
@@ -225,7 +225,14 @@ async fn replay_blocks(arguments: Arguments) -> Result<()> {
     let rate = transaction_count as f64 / seconds;
     eprintln!("submitted {block_count} blocks in {seconds:.1} s, {rate:.0} transactions/s");
     let Some(trusted_hash) = target.header_hash else {
-        return print_result(&client.get_result(height).await?, false, arguments.json);
+        let result = client.get_result(height).await?;
+        ensure!(
+            result.rules == runtime.rules.compute_digest(&runtime.name, height),
+            "the cluster has changed its rules from {} during the replay, and committed height {height} under rules version {}: its state is not the chain's and must not be used",
+            runtime.rules,
+            result.rules.version
+        );
+        return print_result(&result, false, arguments.json);
     };
     // Another feeder may have the last block.
     let result = client.wait_for_result(last_height).await?;

@@ -1,6 +1,6 @@
 //! A change of the `rules` in `cluster.toml` of a running cluster.
 
-use std::fs;
+use std::{fs, process::Stdio, thread, time::Duration};
 
 use kiroa_types::NodeId;
 use serde_json::json;
@@ -176,4 +176,31 @@ fn replay_refuses_a_pending_schedule_that_the_chain_lacks() {
         assert_refused(&mut replay, "will restart with the rules 1,2@11");
     }
     assert_eq!(fixture.get_status()["committed_height"], 0);
+}
+
+#[test]
+fn replay_fails_if_a_schedule_is_published_while_it_waits() {
+    let mut fixture = start_cluster("--shards 1 --partitions 1");
+    let lineage_flag = format_lineage_flag(&fixture, &fixture.vector.blocks);
+    let file = encode_block_file(&fixture.vector.blocks);
+    fixture.supervisor.kill_node(NodeId::Shard(0)).unwrap();
+    let mut replay = create_replay(&fixture, &format!("{lineage_flag} --rules 1"), &[&file]);
+    let replay = replay.stderr(Stdio::piped()).spawn().unwrap();
+    // A replay that has not checked the rules by then refuses them instead.
+    thread::sleep(Duration::from_secs(2));
+    write_rules(&fixture, SCHEDULE);
+    run_successfully(&mut fixture.create_command("cluster update"));
+    for node in fixture.list_nodes() {
+        if node != NodeId::Shard(0) {
+            fixture.supervisor.kill_node(node).unwrap();
+        }
+    }
+    fixture.start_all_nodes();
+    let output = replay.wait_with_output().unwrap();
+    let errors = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success(), "{errors}");
+    assert!(
+        errors.contains("rules 1,2@11") || errors.contains("changed its rules from 1"),
+        "{errors}"
+    );
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use kiroa_client::Client;
 use kiroa_ledger::{Ledger, Transaction, decode_timestamp};
-use kiroa_types::{Block, Hash, NodeId, Rules, RulesDigest, Runtime};
+use kiroa_types::{Block, Hash, NodeId, Rules, RulesDigest, Runtime, RuntimeDescription};
 
 use crate::commands::snapshot::Summary;
 
@@ -121,9 +121,14 @@ impl Target {
     }
 
     /// Fails if the cluster could execute a block above `committed_height` under other rules than the
-    /// chain's. Returns whether it has the ledger's rules 1 at every height, and nothing confirms that.
-    pub(super) async fn check_rules(&self, client: &Client, committed_height: u64) -> Result<bool> {
-        // A schedule that a restart applies between the two calls is then the running one.
+    /// chain's. Returns the runtime that it has checked.
+    pub(super) async fn check_rules(
+        &self,
+        client: &Client,
+        committed_height: u64,
+    ) -> Result<RuntimeDescription> {
+        // A schedule that a node loads or applies between these calls shows in the later one.
+        let (_, status) = client.get_status().await?;
         let pending_schedules = list_pending_schedules(client).await;
         let runtime = client.get_runtime().await?;
         self.check_schedule(&runtime.name, &runtime.rules, committed_height)?;
@@ -131,8 +136,26 @@ impl Target {
             (self.check_schedule(&runtime.name, &rules, committed_height))
                 .with_context(|| format!("{node} will restart with the rules {rules}"))?;
         }
+        let config = client.get_config();
+        let is_newer =
+            (status.partitions.iter()).all(|it| it.record.config_revision < config.revision);
+        if is_newer && runtime.name == Ledger.name() {
+            (self.check_schedule(&runtime.name, &config.rules, committed_height)).with_context(
+                || {
+                    format!(
+                        "the cluster will restart with the rules {} of this cluster.toml",
+                        config.rules
+                    )
+                },
+            )?;
+        }
+        Ok(runtime)
+    }
+
+    /// Returns whether `runtime` has the ledger's rules 1 at every height, and nothing confirms that.
+    pub(super) fn is_version_1_assumed(&self, runtime: &RuntimeDescription) -> bool {
         let is_default = runtime.name == Ledger.name() && runtime.rules == Rules::default();
-        Ok(is_default && self.rules.is_none() && self.stated_rules.is_none())
+        is_default && self.rules.is_none() && self.stated_rules.is_none()
     }
 }
 
