@@ -21,7 +21,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether the host refuses connections to the port of `address`.
 pub async fn is_node_stopped(address: &NodeAddress) -> bool {
-    let probe_address = async |it| TcpStream::connect(it).await.err().map(|error| error.kind());
+    let probe_address = async |address| {
+        let error = TcpStream::connect(address).await.err()?;
+        Some(match error.raw_os_error() {
+            // A kernel without IPv6 has no route either.
+            Some(libc::EAFNOSUPPORT) => ErrorKind::NetworkUnreachable,
+            _ => error.kind(),
+        })
+    };
     let probe_host = async {
         let addresses = lookup_host((address.host.as_str(), address.port)).await;
         join_all(addresses.into_iter().flatten().map(probe_address)).await
