@@ -26,8 +26,8 @@ pub struct ClusterEditor {
     cluster: Cluster,
     /// Path, content and mode.
     new_files: Vec<(PathBuf, String, u32)>,
-    /// The host that [`Self::replace_host`] has replaced, if it had every state node.
-    replaced_sole_host: Option<String>,
+    /// Whether [`Self::replace_host`] replaces a host with every replica that is not leaving.
+    is_sole_host_replaced: bool,
     _lock: File,
 }
 
@@ -53,7 +53,7 @@ impl ClusterEditor {
         let mut editor = Self {
             cluster,
             new_files: Vec::new(),
-            replaced_sole_host: None,
+            is_sole_host_replaced: false,
             _lock: lock,
         };
         editor.add_missing_authority()?;

@@ -175,3 +175,15 @@ fn only_host_of_a_cluster_is_replaced_although_its_replicas_share_it() {
     let error = editor.replace_host("a", "b").unwrap_err().to_string();
     assert!(error.contains("never share a host"), "{error}");
 }
+
+#[test]
+fn successor_of_the_only_host_is_replaced_before_its_replicas_have_started() {
+    for last_host in ["a", "c"] {
+        let (directory, _) = create_cluster("a", 3).unwrap();
+        for (old_host, new_host) in [("a", "b"), ("b", last_host)] {
+            let mut editor = ClusterEditor::open(directory.path()).unwrap();
+            editor.replace_host(old_host, new_host).unwrap();
+            editor.commit_changes().unwrap();
+        }
+    }
+}

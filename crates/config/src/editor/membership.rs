@@ -81,9 +81,8 @@ impl ClusterEditor {
             ));
         }
         let state_nodes = config.list_state_nodes();
-        let mut state_hosts = state_nodes.iter().map(|it| &config.nodes[it].host);
-        let is_distributed =
-            state_hosts.any(|it| it != host && Some(it) != self.replaced_sole_host.as_ref());
+        let is_distributed = !self.is_sole_host_replaced
+            && state_nodes.iter().any(|it| config.nodes[it].host != host);
         if is_distributed && holds_same_partition(&others.list_remaining_host_nodes(host), node) {
             return reject(format!(
                 "{host} has another replica of the partition of {node}, and replicas never share a host"
@@ -220,9 +219,8 @@ impl ClusterEditor {
         if nodes.is_empty() && !is_repeated {
             return reject(format!("the cluster has no node on {old_host}"));
         }
-        let is_sole_host =
-            (config.list_state_nodes().iter()).all(|it| config.nodes[it].host == old_host);
-        self.replaced_sole_host = is_sole_host.then(|| old_host.to_owned());
+        self.is_sole_host_replaced = (config.list_state_nodes().into_iter())
+            .all(|it| config.is_leaving(it) || config.nodes[&it].host == old_host);
         let mut names = BTreeMap::new();
         for node in nodes {
             let is_leaving = self.cluster.config.is_leaving(node);
