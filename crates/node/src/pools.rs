@@ -4,7 +4,7 @@
 //! that waits in `join` steals other work, so a whole job there could block on a lock that its own
 //! thread holds, or delay a short job behind a long one.
 
-use std::io;
+use std::{io, sync::mpsc};
 
 use kiroa_protocol::{JobClass, Metrics};
 use kiroa_types::NodeId;
@@ -154,7 +154,10 @@ fn add_bulk_threads(pool: &Pool, options: ThreadOptions) -> io::Result<()> {
     })
 }
 
-/// Adds `job_count` threads, each of which runs its jobs in a rayon pool of `thread_count` threads.
+/// Adds `job_count` threads, each of which is one of the `thread_count` threads of its own rayon pool.
+///
+/// Only their parallel sections use the others. An idle rayon worker calls `sched_yield` 32 times,
+/// and beside busy programs each call forfeits a time slice, which its next job would wait for.
 fn add_rayon_threads(
     pool: &Pool,
     name: &'static str,
@@ -162,16 +165,26 @@ fn add_rayon_threads(
     thread_count: usize,
     nice: u8,
 ) -> io::Result<()> {
+    let priority = Priority::Deferrable(nice);
     (0..job_count).try_for_each(|index| {
-        let rayon_pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(thread_count)
-            .thread_name(move |_| format!("{name}-{index}"))
-            .start_handler(move |_| Priority::Deferrable(nice).apply_to_thread())
-            .build()
-            .map_err(io::Error::other)?;
+        let (result_sender, result_receiver) = mpsc::channel();
         pool.add_thread(format!("{name}-{index}"), move |worker| {
-            worker.for_each(|task| rayon_pool.install(task));
-        })
+            let result = rayon::ThreadPoolBuilder::new()
+                .num_threads(thread_count)
+                .use_current_thread()
+                .thread_name(move |_| format!("{name}-{index}"))
+                .start_handler(move |_| priority.apply_to_thread())
+                .build();
+            let _rayon_pool = match result {
+                Ok(rayon_pool) => rayon_pool,
+                Err(error) => return drop(result_sender.send(Err(io::Error::other(error)))),
+            };
+            drop(result_sender.send(Ok(())));
+            // After the build, since the pool's other threads add to the niceness that they inherit.
+            priority.apply_to_thread();
+            worker.for_each(|task| task());
+        })?;
+        result_receiver.recv().map_err(io::Error::other)?
     })
 }
 
@@ -278,8 +291,6 @@ impl Pools {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
     use super::*;
 
     #[test]
@@ -299,6 +310,20 @@ mod tests {
         assert_eq!(get_nice(JobClass::Background), get_nice(JobClass::Critical));
         assert_eq!(get_nice(JobClass::Query), 19);
         pools.close();
+    }
+
+    #[test]
+    fn job_runs_on_the_thread_that_dequeues_it_and_its_rayon_pool_has_one_niceness() {
+        let get_nice = || rustix::process::getpriority_process(None).unwrap();
+        let (pool, (sender, receiver)) = (Pool::default(), mpsc::channel());
+        add_rayon_threads(&pool, "probe", 1, 2, 3).unwrap();
+        let task = move || _ = sender.send(rayon::broadcast(|_| get_nice()));
+        pool.submit_task(0, Box::new(task));
+        assert_eq!(receiver.recv().unwrap(), [(get_nice() + 3).min(19); 2]);
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = threads.flat_map(|it| std::fs::read_to_string(it.path().join("comm")));
+        assert_eq!(names.filter(|name| name == "probe-0\n").count(), 2);
+        pool.close();
     }
 
     /// A known issue; see docs/known-issues.md. Each step of niceness divides a thread's weight by 1.25.
