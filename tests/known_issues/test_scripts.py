@@ -25,13 +25,14 @@ DETERMINISTIC_SCRIPTS = []
 # They measure a sustained load for minutes, and run only with `-m benchmark`.
 SLOW_SCRIPTS = [
     "preloading/backlog_on_slow_zone_links_stalls_commits",
-    "storage/restarted_paged_replica_never_catches_up",
+    "storage/paged_replica_never_catches_up_after_long_downtime",
 ]
 # As those, but their issues are fixed, so they must pass.
 FIXED_SLOW_SCRIPTS = [
     "gateway/admission_cost_grows_with_the_queue",
     "gateway/concurrent_batches_never_commit",
     "history/retained_blocks_exceed_replica_memory_limit",
+    "storage/restarted_paged_replica_never_catches_up",
 ]
 # They check the bound that the manual states for an issue, so they must pass.
 BOUND_SCRIPTS = ["storage/large_block_exceeds_memory_limit"]

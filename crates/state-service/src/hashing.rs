@@ -9,7 +9,7 @@ use kiroa_types::{Hash, StateVersion};
 use crate::{chain::Chain, error::Result, output::BlockOutput};
 
 /// A backlog is hashed in runs of this many versions, without a return to the state machine.
-const MAX_RUN_LENGTH: usize = 4;
+pub(crate) const MAX_RUN_LENGTH: usize = 4;
 
 /// Consecutive versions with their staging ids.
 pub(crate) struct HashingJob(Vec<(StateVersion, u64, BlockOutput)>);

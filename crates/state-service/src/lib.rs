@@ -13,7 +13,7 @@
 //! | `memory_pool` | the account of the memory beside the store |
 //! | `epochs`, `lease`, `attempts`, `contributions` | what the coordinator and the shards have said |
 //! | `output`, `headers`, `chain` | the committed headers and the tree of versions above them |
-//! | `opening`, `preparation`, `store_excess`, `store_retry` | work on keys before their block; the store above its limit; repeating the work that a file failed |
+//! | `opening`, `deferred_buckets`, `preparation`, `store_excess`, `store_retry` | work on keys before their block; the store above its limit; repeating the work that a file failed |
 //! | `collected`, `fetched`, `staging`, `hashing`, `log`, `replay` | a block's way from its inputs to the disk |
 //! | `pruning`, `checkpoints`, `merges`, `scrubber`, `segment_repair`, `maintenance` | the work that no block waits for |
 //! | `survey`, `stop`, `read_failure` | decisions that depend on the peers and need no coordinator |
@@ -31,6 +31,7 @@ mod checkpoints;
 mod collected;
 mod contributions;
 mod deadlines;
+mod deferred_buckets;
 mod disk_meter;
 mod disk_progress;
 mod disk_reads;

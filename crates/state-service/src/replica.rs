@@ -311,7 +311,7 @@ impl Replica {
             }
             (NodeId::State { .. }, Message::OpenBuckets { height, buckets }) => {
                 if let Some(state) = self.slot.get_loaded_mut() {
-                    state.open_buckets(height, OpenInput::Buckets(buckets));
+                    state.receive_buckets(&self.epochs, height, buckets);
                 }
             }
             (NodeId::Coordinator(_), Message::ReplicaHeartbeat(heartbeat)) => {

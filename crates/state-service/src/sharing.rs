@@ -42,12 +42,24 @@ impl Sharing {
         NodeId::State { partition, replica }
     }
 
+    fn is_reachable_peer(&self, replica: u16) -> bool {
+        replica != self.replica && !self.unreachable.contains(&self.get_node(replica))
+    }
+
     /// Lists the other reachable voters of `record`.
     fn list_peers(&self, record: Option<&MembershipRecord>) -> BTreeSet<u16> {
         let sets = record.into_iter().flat_map(MembershipRecord::list_sets);
         (sets.flat_map(|set| set.voters.iter().copied()))
-            .filter(|&it| it != self.replica && !self.unreachable.contains(&self.get_node(it)))
+            .filter(|&it| self.is_reachable_peer(it))
             .collect()
+    }
+
+    /// As [`Self::list_peers`], with the learners: one disk may be too slow to read every bucket.
+    fn list_recipients(&self, record: Option<&MembershipRecord>) -> BTreeSet<u16> {
+        let learners = record.into_iter().flat_map(|it| &it.learners).copied();
+        let mut recipients = self.list_peers(record);
+        recipients.extend(learners.filter(|&it| self.is_reachable_peer(it)));
+        recipients
     }
 
     /// Returns this replica's share of `keys`, all of which its peers have received too.
@@ -68,11 +80,33 @@ impl Sharing {
         buckets: &Bytes,
         outbox: &mut Outbox<Replica>,
     ) {
-        for peer in self.list_peers(record.filter(|_| !buckets.is_empty())) {
+        for peer in self.list_recipients(record.filter(|_| !buckets.is_empty())) {
             let (peer, buckets) = (self.get_node(peer), buckets.clone());
             if outbox.backlogs().count_bytes(peer) < MAX_BACKLOG_BYTES {
                 outbox.send_message(peer, Message::OpenBuckets { height, buckets });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::create_membership;
+
+    #[test]
+    fn reachable_learners_get_buckets_but_no_share_of_the_keys() {
+        let record = MembershipRecord {
+            learners: [3, 4].into(),
+            ..create_membership(0)
+        };
+        let mut sharing = Sharing {
+            partition: 0,
+            replica: 0,
+            unreachable: BTreeSet::new(),
+        };
+        sharing.set_reachability(sharing.get_node(4), false);
+        assert_eq!(sharing.list_recipients(Some(&record)), [1, 2, 3].into());
+        assert_eq!(sharing.list_peers(Some(&record)), [1, 2].into());
     }
 }

@@ -16,10 +16,11 @@ use crate::{
     collected::CollectedOutputs,
     contributions::CompleteOutput,
     deadlines::Deadlines,
+    deferred_buckets::DeferredBuckets,
     epochs::Epochs,
     error::{ReplicaError, Result, report_store_error},
     fetched::FetchedRecords,
-    hashing::{Hashing, HashingResult},
+    hashing::{self, Hashing, HashingResult},
     headers::Headers,
     log::Log,
     maintenance::{Maintenance, MaintenanceAction, MaintenanceEvent},
@@ -82,6 +83,7 @@ pub(crate) struct LoadedState {
     collected: CollectedOutputs,
     fetched: FetchedRecords,
     opening: Opening,
+    deferred_buckets: DeferredBuckets,
     preparation: Preparation,
     pool: MemoryPool,
     store_excess: StoreExcess,
@@ -132,6 +134,7 @@ impl LoadedState {
             collected: CollectedOutputs::new(pool.clone()),
             fetched: FetchedRecords::new(pool),
             opening: Opening::new(pool),
+            deferred_buckets: DeferredBuckets::new(pool),
             preparation: Preparation::new(pool),
             pool: pool.clone(),
             store_excess: StoreExcess::new(options.storage.memory_bytes, pool),
@@ -184,6 +187,38 @@ impl LoadedState {
         let is_useful = !self.is_resident() && height > self.chain.get_watermark().height;
         if is_useful && let Some(job) = self.opening.start_job(height, input) {
             self.run_open_job(job);
+        }
+    }
+
+    /// Imports the `buckets` that a peer has read for the block at `height`, or defers that.
+    pub(crate) fn receive_buckets(&mut self, epochs: &Epochs, height: u64, buckets: Bytes) {
+        if height == u64::MAX || height <= self.get_max_import_height(epochs) {
+            self.open_buckets(height, OpenInput::Buckets(buckets));
+        } else if !self.is_resident() {
+            self.deferred_buckets.insert_buckets(height, &buckets);
+        }
+    }
+
+    /// A lagging replica imports only the buckets of the running hashing job and of the next one.
+    fn get_max_import_height(&self, epochs: &Epochs) -> u64 {
+        let watermark_height = self.chain.get_watermark().height;
+        if epochs.is_urgent(watermark_height) {
+            return u64::MAX;
+        }
+        let hashed = (self.chain.iter_staged()).filter(|(_, staged)| staged.outcome().is_some());
+        let hashed_height = hashed.fold(watermark_height, |_, (version, _)| version.height);
+        hashed_height.saturating_add(2 * hashing::MAX_RUN_LENGTH as u64)
+    }
+
+    fn import_deferred_buckets(&mut self, epochs: &Epochs) {
+        if self.deferred_buckets.is_empty() {
+            return;
+        }
+        let max_height = self.get_max_import_height(epochs);
+        while let Some((height, messages)) = self.deferred_buckets.pop_messages(max_height) {
+            for buckets in messages {
+                self.open_buckets(height, OpenInput::Buckets(buckets));
+            }
         }
     }
 
@@ -540,6 +575,7 @@ impl LoadedState {
                 StateEvent::Appended(batch.append_to(store, storage))
             });
         }
+        self.import_deferred_buckets(epochs);
         let is_store_ready = self.store_retry.poll_ready(deadlines);
         let may_use_store = is_store_ready && !is_replay_pending;
         if may_use_store && !is_store_full {

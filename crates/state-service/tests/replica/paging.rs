@@ -4,7 +4,7 @@ use kiroa_protocol::{Body, JobClass, Message, ReadId, ReadRefusal};
 use kiroa_state_service::{RecoveryRequest, ReplicaRequest, ReplicaResponse};
 use kiroa_types::KeyList;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, get_node_id};
 use crate::leader::{SHARD, list_keys};
 
 /// Holds the index of the 40 records, but not the records.
@@ -234,6 +234,29 @@ fn buckets_of_one_replicas_read_spare_the_others_their_disks() {
     let counts = [0, 1, 2]
         .map(|index| ["bucket_reads", "imported_buckets"].map(|it| cluster.get_metric(index, it)));
     assert_eq!(counts, [[1, 0], [0, 1], [0, 1]]);
+}
+
+#[test]
+fn lagging_replica_imports_the_buckets_of_a_block_only_when_it_approaches_that_block() {
+    let mut cluster = create_paged_cluster(3);
+    cluster.nodes[2].is_isolated = true;
+    cluster.commit_blocks(12);
+    let import_class = JobClass::Disk { height: 13 };
+    cluster.nodes[2].is_isolated = false;
+    cluster.nodes[2].deferred_classes = vec![JobClass::Background, import_class];
+    cluster.run_heartbeats(300);
+    let job_count = cluster.nodes[2].deferred_jobs.len();
+    let (height, buckets) = (13, vec![0; 100].into());
+    cluster.send_message(get_node_id(0), 2, Message::OpenBuckets { height, buckets });
+    assert_eq!(cluster.nodes[2].deferred_jobs.len(), job_count);
+    cluster.nodes[2].deferred_classes = vec![import_class];
+    for job in std::mem::take(&mut cluster.nodes[2].deferred_jobs) {
+        let now = cluster.now;
+        cluster.get_endpoint(2).handle_completion(now, job());
+    }
+    cluster.run_heartbeats(1000);
+    cluster.assert_current(2);
+    assert_eq!(cluster.nodes[2].deferred_jobs.len(), 1);
 }
 
 #[test]

@@ -13,7 +13,7 @@ TRANSACTION_COUNT = 420 if IS_CONTROL else 1260
 GENESIS_OPTIONS = ["--accounts", 9_000_000, "--signers", 100]
 
 
-def run(cluster):
+def run(cluster, downtime_s=DOWNTIME_S):
     run_kiroa("generate", "--genesis", cluster.genesis, *GENESIS_OPTIONS)
     cluster.initialize(replica_count=3, settings=[f"storage.memory_bytes={320 * MIB}"], shard_count=4)
     library = cluster.root / "slow_reads.so"
@@ -30,7 +30,7 @@ def run(cluster):
     if initial_lag > 5 or latency_ms > 2000:
         raise SetupError(f"before the restart {NAME} lags by {initial_lag} blocks, and the latency is {latency_ms} ms")
     cluster.stop_node(NAME)
-    time.sleep(DOWNTIME_S)
+    time.sleep(downtime_s)
     cluster.start_node(NAME, environment)
     start_time = time.monotonic()
     require_condition(lambda: "committed_height" in cluster.get_metrics(NAME), 30, f"{NAME} loads its disk")
@@ -45,4 +45,5 @@ def run(cluster):
     )
 
 
-run_scenario(run)
+if __name__ == "__main__":
+    run_scenario(run)
