@@ -19,7 +19,7 @@
 
 This copy throttles the replica instead, so it lacks the block and still votes. The faults of the election and the timeout are unchanged.
 It passed 3 of 3 runs on each of those builds, with one election in 1.4 to 1.7 s. At `d1c0908`, before the fix, 2 of 3 runs had 137 elections
-and no commit in 45 s. The copy has had no second review.
+and no commit in 45 s. One run can thus miss the bug, so run the copy five times.
 
 ```diff
 @@ -4,6 +4,5 @@

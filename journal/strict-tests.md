@@ -84,6 +84,23 @@ The reader compared the changes to existing tests since `a7aaac6a`. Of the 48 or
 | `large_block_exceeds_memory_limit` | Stricter than its expected failure, which had no upper bound. The manual's bound is 1,082 MiB and the peak was 505, so it misses a smaller regression. |
 | the simulator's foreign disk after a start with an outdated `cluster.toml` | Right. It needs an empty disk and the replaced history. |
 
+## Changes up to `1f5e66e6`
+
+The reader compared every test, script and simulator file with removed lines since `76f4faac`, and ran nothing. Those that are not listed were as strict or stricter.
+
+| test | verdict |
+|---|---|
+| the simulator's check of a recovered header | Looser, and right. It excuses only commits of children after an installation whose plan had `AbsentChild`. A scripted case replaces the pinned seed. |
+| the simulator's check of `RulesUnavailable` | Looser, and right. It excuses only the same refusal on the same stream of one process, and a test has both sides. |
+| the simulated operator's rollback | Right. The check of the recovered header still follows it. |
+| `lowest_block_commits_although_every_relay_is_as_slow_as_the_links_of_the_shards` | It keeps the bound of 90 s, and now fails without its fix. It no longer counts the seeds above 30 s: 12 of 80 would pass, and one has that delay. |
+| `older_leader_stops_commits_without_one_replica.py` | Its fixed case is now its control, which CI does not run. Only a simulator test and a unit test guard the handover there. |
+| `check_damaged_files` of the index | Stricter, with more variants and a second start. Its tables now come from a compaction, so none is a freshly flushed one. |
+| four mutations | As strict or stricter, since one has a single edit now. Their scenarios in the simulator no longer catch them. |
+| [F59 and F64](regression-scripts.md#f59-and-f64) | As strict only if `--log` runs too. The default form accepts a repair, and no build was seen to fail it. |
+| F114 and F157 | As strict. Only the mock changed, and `71430b70` fails both. |
+| [F46](f46-election-livelock.md#the-script-of-the-catch-up) | The same verdict and timeout, with two more checks of the set-up. It found the bug in only 2 of 3 runs. |
+
 ## Planted defects
 
 Seven of the 146 no longer applied, and were ported. A serial job whose result reaches a later chain is new. That one, the defects of the rules schedule, the stored divergence, the files beside

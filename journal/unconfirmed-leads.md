@@ -1,6 +1,6 @@
 # Unconfirmed leads
 
-Model-run tests of `71430b70` left the first three groups, and tests of the fixes at `f20ea6eb` the rest. None has a script. They come from reading, unless they say "seen once".
+Model-run tests of `71430b70` left the first three groups, and tests of the later fixes the rest. None has a script. They come from reading, unless they say "seen once".
 
 ## The core
 
@@ -13,19 +13,27 @@ Model-run tests of `71430b70` left the first three groups, and tests of the fixe
 
 ## The operator's tools
 
-- Not tried: real upgrades between protocols, migrations, systemd, host names, and S3 over TLS.
+- Not tried: real upgrades between protocols, migrations, systemd, and S3 over TLS.
 
 ## After the fixes
 
 - In the simulator, 128 pending whole blocks of 8 transactions on links of 100 Mbit/s replaced a leader as slow, in several runs. Links of 1,750 Mbit/s did not.
 - With five replicas, one dead and SIGTERM to the other four, the only demotion goes to a live replica, so commits wait for the dead one (7 of 7 runs). The documents permit that wait, and `71430b70` has it too.
-- Not tried: the refusal of `kiroa replay` on a chain of rules 1, a recovery during a split or over a slow link, and slow S3 links.
+- Not tried: the refusal of `kiroa replay` on a chain of rules 1, and a recovery over a slow link.
 
 ## After the fixes to `61c90f66`
 
 - A small congestion window can delay the probes of a bulk connection by seconds after a pause.
 - An election does not wait again for a witness that returns within 2 s of the last wait for it.
 - Profile 15 of the recorder, seed 7214, went 10.9 s without a commit (seen once).
+
+## After the fixes to `1f5e66e6`
+
+- A read of a backup's scrubber that hangs may stop all scrubbing without an error, because it has no timeout of its own.
+- The mempool does not count the fees owed to the fee recipient as pending credits, so it may drop a transaction whose fee they would pay.
+- Heartbeats to a lagging child of a split carry its missing headers, which may load its link further.
+- In history seed 882005, a coordinator hung in `execv` beside the recorder's thread pauser (seen once).
+- `check_history.py` considers only the number of retained versions. Under `--paged` their byte limit comes first, so it reports a true `not_retained` as a violation (seed 882003).
 
 ## Tests that became looser or narrower
 
