@@ -33,7 +33,7 @@ It fails in 1 of 100 seeds. The leader is replaced in all of them, but only once
 No change was tried. An earlier takeover needs a measure of the leader's rate while it is idle, and stricter rules have deposed healthy leaders before.
 
 Seed 58049940 at `76f4faac` is the same case. The leader's link had 2 Mbit/s for 0.7 s without a block, and then got a burst of 20 whole blocks. The first was planned after 61 ms, but its programs
-queued behind the later blocks' runs and heartbeats, with 99 kB pending at the end. The standby took over 276 ms after the burst began. Dropping heartbeats [behind a queue](heartbeats-fill-a-slow-link.md) starts later than that.
+queued behind the later blocks' runs and heartbeats, with 99 kB pending at the end. The standby took over 276 ms after the burst began. Dropping heartbeats [behind a queue](heartbeats-fill-a-slow-link.md) would have started later than that.
 
 ## K61 and K62 (open)
 

@@ -48,7 +48,7 @@ The last failure was a block behind its own resubmissions, each cut differently,
 The test with resubmitted runs first allowed 15 s between commits. That was wrong: its chain plans the lowest block only after the summaries of its descendants, and 3 of 72 seeds
 exceeded it, though none 22 s. It now has the 30 s of every seed, which 2 of its 12 seeds exceed without the fixes.
 
-**Fixed later.** With 200 kbit/s for all connections of each replica, commits still stopped, because [heartbeats filled the link](heartbeats-fill-a-slow-link.md).
+**Not fixed.** With 200 kbit/s for all connections of each replica, commits still stop, because [heartbeats fill the link](heartbeats-fill-a-slow-link.md).
 
 **Rejected.** Exempting the lowest height from the window: its retries and copies then overflowed the link, and could not be dropped. Deferring the comparison of routes on a
 slow link: the channel would stay on it although a relay is fast.

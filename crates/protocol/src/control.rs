@@ -200,15 +200,6 @@ impl Message {
         }
     }
 
-    /// Returns whether the heartbeat of the next round replaces the message.
-    pub(crate) fn is_replaced_by_poll(&self) -> bool {
-        matches!(self, Self::ReplicaHeartbeat(heartbeat) if match &heartbeat.phase {
-            Phase::Probe { .. } => true,
-            Phase::Elect { .. } | Phase::Retire => false,
-            Phase::Lead(leadership) => leadership.requested_receipts.is_none(),
-        })
-    }
-
     /// Returns whether a block may wait for the message. Only then is a copy worth its cost.
     pub(crate) fn is_urgent(&self) -> bool {
         match self {

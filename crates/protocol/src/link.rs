@@ -14,7 +14,6 @@
 //!    which no block waits has no copy, and copies take a small share of a slow bulk connection.
 //! 5. Bulk messages leave by the height of their block, and queries after them. On a slow link few bytes are in flight,
 //!    and the messages that wait are dropped if they are obsolete, repeated, or optional and old.
-//! 6. While small messages queue, a replica gets only about every second round of heartbeats.
 //!
 //! Payloads are thus repeated only on evidence: a peer that is slow on every route gets probes.
 //! The peer is unreachable if no route answers a control probe, or if a payload is lost on all.
@@ -89,7 +88,7 @@ crate::define_counters! {
     drops: "Messages and fragments dropped for an unreachable peer or a full queue.",
     obsolete_messages: "Waiting messages dropped because their attempt had ended.",
     duplicate_messages: "Bulk messages dropped because an equal one still waited for the link.",
-    expired_messages: "Optional bulk messages, queries and heartbeats dropped because the link was congested.",
+    expired_messages: "Optional bulk messages and queries dropped because the link was congested.",
     refusals: "Received messages dropped because a list or a height is above its limit.",
 }
 

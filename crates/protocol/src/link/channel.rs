@@ -146,12 +146,6 @@ impl Channel {
         })
     }
 
-    /// Returns the time for which the oldest payload has been in flight, or else zero.
-    pub(super) fn measure_oldest_payload(&self, now: Timestamp) -> Duration {
-        (self.iter_payloads().next())
-            .map_or(Duration::ZERO, |(it, _)| now.saturating_sub(it.sent_at))
-    }
-
     /// Returns the route and size of the oldest payload, or else the current route.
     pub(super) fn describe_oldest_payload(&self) -> (Route, usize) {
         (self.iter_payloads().next()).map_or((self.route, 0), |(transmission, payload)| {
@@ -189,7 +183,9 @@ impl Channel {
     /// No window holds a copy back, so copies could otherwise take the whole rate from the payloads.
     pub(super) fn admit_copy(&mut self, now: Timestamp, frame: &Frame) -> bool {
         // A link that has delivered nothing since it became slow has no measured rate.
-        if self.measure_oldest_payload(now) > MAX_QUEUE_DELAY || now < self.next_copy_at {
+        let is_queued = (self.iter_payloads().next())
+            .is_some_and(|(oldest, _)| now > oldest.sent_at + MAX_QUEUE_DELAY);
+        if is_queued || now < self.next_copy_at {
             return false;
         }
         let byte_count = frame.message.as_ref().map_or(0, count_message_bytes);

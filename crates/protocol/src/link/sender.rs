@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Backoff,
     Connection::{self, Bulk, Control},
-    Frame, LEADER_LEASE, LatencyEstimator, LiveAttempts, Message, TimerLag, Timestamp,
+    Frame, LatencyEstimator, LiveAttempts, Message, TimerLag, Timestamp,
     backlog::Backlog,
 };
 
@@ -34,10 +34,6 @@ const MAX_COMPARISON_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_SAME_ROUTE_LOSSES: u8 = 3;
 /// A payload with more losses is blocked: every route passes only some frames.
 const MAX_LOSSES: u8 = 10;
-/// A recent queue of the control channel persists while a payload is in flight for longer.
-const MAX_CONTROL_DELAY: Duration = Duration::from_millis(50);
-/// The least interval between the polls that join that queue. The lease survives the loss of one.
-const MIN_QUEUED_POLL_INTERVAL: Duration = LEADER_LEASE.checked_div(4).unwrap();
 
 fn compute_lifetime(message_bytes: usize) -> Duration {
     MESSAGE_LIFETIME + Duration::from_secs(message_bytes as u64) / BYTES_PER_LIFETIME_SECOND
@@ -103,8 +99,6 @@ pub(super) struct Sender {
     next_last_resort_at: Timestamp,
     next_hedge_at: Timestamp,
     bulk_probed_at: Timestamp,
-    /// When the last poll was sent.
-    polled_at: Timestamp,
     hedge_budget: HedgeBudget,
     activity: Activity,
 }
@@ -137,7 +131,6 @@ impl Sender {
             next_last_resort_at: Timestamp::ZERO,
             next_hedge_at: Timestamp::ZERO,
             bulk_probed_at: Timestamp::ZERO,
-            polled_at: Timestamp::ZERO,
             hedge_budget: HedgeBudget::default(),
             activity: Activity::default(),
         }
@@ -192,20 +185,6 @@ impl Sender {
         self.get_flow_mut(Bulk).channel.admit_copy(now, frame)
     }
 
-    /// Returns false for a heartbeat that would only lengthen a queue, and otherwise counts it. Polls
-    /// and updates come at any rate, and can alone exceed that of a slow link.
-    fn admit_heartbeat(&mut self, now: Timestamp, message: &Message) -> bool {
-        let is_poll = message.is_poll();
-        let is_dropped = message.is_replaced_by_poll()
-            && !(is_poll && now >= self.polled_at + MIN_QUEUED_POLL_INTERVAL)
-            && self.queue_delay.is_recent(now)
-            && self.get_flow(Control).channel.measure_oldest_payload(now) > MAX_CONTROL_DELAY;
-        if is_poll && !is_dropped {
-            self.polled_at = now;
-        }
-        !is_dropped
-    }
-
     pub(super) fn send_message(
         &mut self,
         now: Timestamp,
@@ -213,10 +192,6 @@ impl Sender {
         byte_count: usize,
         context: &mut LinkContext,
     ) {
-        if !self.admit_heartbeat(now, &message) {
-            context.counters.expired_messages += 1;
-            return;
-        }
         let is_small = message.estimate_bytes() <= context.options.max_control_bytes
             && byte_count <= FRAGMENT_BYTES;
         let flow = self.get_flow_mut(if is_small { Control } else { Bulk });

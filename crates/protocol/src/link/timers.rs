@@ -101,19 +101,14 @@ impl QueueDelay {
         let (since, max_delay) = self.late_period.get_or_insert((now, delay));
         *max_delay = delay.max(*max_delay);
         if sent_at >= *since {
-            self.peak = (*max_delay).max(self.peak * self.is_recent(now).into());
+            self.peak = (*max_delay).max(self.peak * (now < self.expires_at).into());
             self.expires_at = now + QUEUE_EVIDENCE_DURATION;
         }
     }
 
-    /// Returns whether a queue has shown within [`QUEUE_EVIDENCE_DURATION`].
-    pub(super) fn is_recent(&self, now: Timestamp) -> bool {
-        now < self.expires_at
-    }
-
     /// Returns the silence that the queue explains: a packet that it drops is repeated twice, with backoff.
     pub(super) fn compute_timeout(&self, now: Timestamp) -> Duration {
-        (self.peak * 4).min(QUEUE_EVIDENCE_DURATION / 2) * self.is_recent(now).into()
+        (self.peak * 4).min(QUEUE_EVIDENCE_DURATION / 2) * (now < self.expires_at).into()
     }
 }
 

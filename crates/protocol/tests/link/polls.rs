@@ -30,26 +30,6 @@ impl Network {
 }
 
 #[test]
-fn polls_are_dropped_only_while_a_queue_persists() {
-    let (mut network, second) = (Network::new(2), Duration::from_secs(1));
-    // Sends 50 polls in a second, whose round trips take twice `delay`.
-    let mut count_dropped_polls = |delay: Duration| {
-        let initial_count = network.get_sender_metric("link_expired_messages");
-        for _ in 0..50 {
-            network.send_poll();
-            network.run_until(network.now + second / 50, |_| Some(delay));
-        }
-        network.get_sender_metric("link_expired_messages") - initial_count
-    };
-    // Latency alone is no queue.
-    assert_eq!([(); 3].map(|()| count_dropped_polls(second / 10)), [0; 3]);
-    let counts = [(); 4].map(|()| count_dropped_polls(second / 5));
-    // A poll still leaves every 80 ms.
-    assert!((37..=38).contains(&counts[3]), "{counts:?}");
-    assert_eq!([(); 2].map(|()| count_dropped_polls(second / 50))[1], 0);
-}
-
-#[test]
 fn round_takes_two_frames_also_while_both_nodes_hedge() {
     let mut network = Network::new(NODES.len());
     for node in [0, 1, 0, 1, 0, 1] {
