@@ -24,7 +24,8 @@ two healthy replicas of three, and later with three of four.
 
 A shard of `71430b70` lists no learner, so it delays no promotion, as in that release. Trusting the list only under protocol 7 would bring both regressions back until the upgrade is finalized.
 
-A further model-run test paused the only shard: no shard then had work, so the condition held trivially. While none has work, every shard now counts (`new_replica_waits_for_the_shards_while_none_is_reachable`).
+A further model-run test paused the only shard: no shard then had work, so the condition held trivially. While none has work, every shard that has reported to this leader now counts (`new_replica_waits_for_the_shards_while_none_is_reachable`).
+Counting the others too was a third regression: after a restart without shards, a demoted replica stayed a learner (`demoted_replica_votes_again_after_a_restart_while_no_shard_runs`).
 
 **Tests.** `demoted_replica_of_four_votes_again_after_a_restart_although_a_shard_lacks_a_revision`, its twin with three, `replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses`,
 `new_replica_waits_for_the_shards_after_a_restart_of_the_leader` and `learner_without_an_address_is_reported`.

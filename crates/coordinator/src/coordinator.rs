@@ -278,8 +278,10 @@ impl Coordinator {
         let has_learner =
             (self.replicas.iter_partitions()).any(|it| !it.record().learners.is_empty());
         let shards = has_learner.then(|| match self.select_shards().shards {
-            // Any shard may be the first to return.
-            shards if shards.is_empty() => Vec::from_iter(self.health.iter_members()),
+            // Any shard may be the first to return, but one that has never reported says nothing.
+            shards if shards.is_empty() => Vec::from_iter(
+                (self.health.iter_members()).filter(|&it| self.health.get_status(it).is_some()),
+            ),
             shards => shards,
         });
         let shard_statuses = (shards.into_iter().flatten()).map(|it| self.health.get_status(it));

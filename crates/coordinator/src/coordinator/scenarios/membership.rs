@@ -618,6 +618,36 @@ fn new_replica_waits_for_the_shards_while_none_is_reachable() {
 }
 
 #[test]
+fn demoted_replica_votes_again_after_a_restart_while_no_shard_runs() {
+    let mut fixture = start_leader("vvv");
+    fixture.set_target(&[0, 1, 2]);
+    fixture.disconnected.insert(0);
+    fixture.run_milliseconds(2200);
+    fixture.shard_revision = None;
+    fixture.restart_coordinator();
+    let (peer, is_reachable) = (SHARD, false);
+    fixture.send_input(
+        fixture.coordinator.now,
+        Input::Reachability { peer, is_reachable },
+    );
+    fixture.disconnected.clear();
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.list_voters(), [0, 1, 2]);
+}
+
+/// A known issue; see docs/known-issues.md. A shard of `71430b70` reports no learner that it lacks.
+#[test]
+#[should_panic(expected = "the new replica votes")]
+fn new_replica_waits_for_an_outdated_shard_that_reports_no_learner() {
+    let mut fixture = start_leader("v");
+    fixture.start_replicas(".e");
+    fixture.set_target(&[1]);
+    (fixture.shard_revision, fixture.first_members) = (Some(0), fixture.members.clone());
+    fixture.run_milliseconds(5000);
+    assert_eq!(fixture.list_voters(), [0], "the new replica votes");
+}
+
+#[test]
 fn new_replica_waits_for_the_shards_after_a_restart_of_the_leader() {
     let mut fixture = start_leader("v");
     fixture.start_replicas(".e");
