@@ -265,10 +265,16 @@ fn lowest_block_commits_although_every_relay_is_as_slow_as_the_links_of_the_shar
         run_scenario(&scenario).violation.is_some()
     }));
     assert!(slow_seeds.len() <= 12, "{slow_seeds:?}");
+    let mut stalled_count = 0;
     for seed in slow_seeds {
-        (scenario.seed, scenario.progress_timeout) = (seed, millis(90_000));
-        assert_run_passes(&scenario);
+        (scenario.seed, scenario.progress_timeout) = (seed, millis(30_000));
+        if run_scenario(&scenario).violation.is_some() {
+            stalled_count += 1;
+            scenario.progress_timeout = millis(90_000);
+            assert_run_passes(&scenario);
+        }
     }
+    assert!(stalled_count <= 2, "{stalled_count} seeds stall for 30 s");
 }
 
 /// The keys of replaced blocks keep arriving, and alone exceed the links' rate.
