@@ -218,6 +218,16 @@ impl Replicas {
         targets.len() == self.partitions.len()
     }
 
+    /// Returns whether some record has a voter that a later `cluster.toml` than this one has added.
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.iter_partitions().any(|partition| {
+            let record = partition.record();
+            let mut voters = record.list_sets().flat_map(|set| &set.voters);
+            record.config_revision > self.config_revision
+                && voters.any(|&it| partition.find_replica(it).is_none())
+        })
+    }
+
     /// Applies the `targets` of revision `config_revision`.
     pub(crate) fn set_targets(
         &mut self,

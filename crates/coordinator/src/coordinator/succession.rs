@@ -104,19 +104,9 @@ impl Coordinator {
         }
     }
 
-    /// Returns whether some record has a voter that a later `cluster.toml` than this one has added.
-    fn is_outdated(&self) -> bool {
-        self.replicas.iter_partitions().any(|partition| {
-            let record = partition.record();
-            let mut voters = record.list_sets().flat_map(|set| &set.voters);
-            record.config_revision > self.replicas.config_revision()
-                && voters.any(|&it| partition.find_replica(it).is_none())
-        })
-    }
-
     fn can_succeed_leader(&self) -> bool {
         self.stop_request.is_none()
-            && !self.is_outdated()
+            && !self.replicas.is_outdated()
             && (self.replicas).has_all_majorities(|it| it.get_recent_status(self.now).is_some())
     }
 
@@ -128,7 +118,7 @@ impl Coordinator {
         let (now, height) = (self.now, self.get_committed_height());
         let count_pending_blocks = || self.pipeline.sessions().iter_final().count();
         if is_round && !self.has_probe_job && !self.other_coordinators.is_empty() {
-            self.handover.set_outdated(self.is_outdated());
+            self.handover.set_outdated(self.replicas.is_outdated());
             let issue_id = || self.heartbeats.issue_id(now);
             let probe = (self.handover).poll_probe(now, height, count_pending_blocks(), issue_id);
             if let Some((id, hash_count)) = probe {
@@ -141,7 +131,7 @@ impl Coordinator {
         }
         let is_idle = || count_pending_blocks() == 0 && !self.requests.has_pending_submission();
         if let Some(standby) = self.handover.poll_successor(now, height, is_idle) {
-            let cause = match self.is_outdated() {
+            let cause = match self.replicas.is_outdated() {
                 true => "lacks a voter in its cluster.toml",
                 false => "is short of processor time",
             };

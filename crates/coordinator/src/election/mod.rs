@@ -518,7 +518,8 @@ impl Election {
                     .iter_partitions()
                     .map(|it| it.has_majority(reports_silence)),
             ),
-            latency: self.find_leader_latency(now, replicas),
+            // A standby that lacks a voter would be a worse leader than a slow one.
+            latency: self.find_leader_latency(now, replicas) * u32::from(!replicas.is_outdated()),
             is_zone_lost: context.is_leader_zone_lost,
             has_majorities: replicas.has_all_majorities(Replica::is_reachable),
             is_unreachable: self

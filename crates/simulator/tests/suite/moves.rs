@@ -1,6 +1,8 @@
 //! Moved nodes whose old processes keep running beside nodes that lack the change.
 
-use kiroa_simulator::{DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Trigger};
+use kiroa_simulator::{
+    DiskOutcome, Fault, FaultKind, FrameAction, FrameFilter, NodeSet, Scenario, Trigger,
+};
 use kiroa_types::NodeId::{self, Coordinator, Shard};
 
 use crate::support::{
@@ -101,8 +103,7 @@ fn altered_duplicates_during_a_move_of_shards_change_no_result() {
 
 /// The host of coordinator 1 and replica 1 misses the move of replica 2. That coordinator leads after a
 /// crash of the other at the end of the move, and then replica 0 is lost.
-#[test]
-fn leader_that_lacks_a_voter_hands_over_before_another_replica_is_lost() {
+fn build_missed_move() -> Scenario {
     let crash = FaultKind::Crash(DiskOutcome::PowerLoss);
     let stale_nodes = NodeSet::from([Coordinator(1), name_replica(0, 1)]);
     let faults = vec![
@@ -113,5 +114,23 @@ fn leader_that_lacks_a_voter_hands_over_before_another_replica_is_lost() {
     ];
     let mut scenario = build_scenario(build_topology(2, 1, 1, 3), millis(4500), faults);
     scenario.phases[1].required_block_count = 10;
+    scenario
+}
+
+#[test]
+fn leader_that_lacks_a_voter_hands_over_before_another_replica_is_lost() {
+    assert_scenario_passes(build_missed_move(), &["move.replica", "node.handovers"]);
+}
+
+#[test]
+fn standby_that_lacks_a_voter_does_not_replace_a_more_distant_leader() {
+    let mut scenario = build_missed_move();
+    let delay = FaultKind::affect_links(
+        NodeSet::All,
+        FrameFilter::All,
+        FrameAction::Delay(millis(25)),
+    );
+    let fault = Fault::new(millis(1500), Fault::WHOLE_PHASE, Coordinator(0), delay);
+    scenario.phases[1].faults.push(fault);
     assert_scenario_passes(scenario, &["move.replica", "node.handovers"]);
 }
