@@ -293,6 +293,13 @@ pub(crate) fn load_store(
         })?;
     }
     let store = loader.finish(committed.version).map_err(convert_error)?;
+    // A paged replay relies on the root to verify the buckets that it reads. The child of a split may
+    // not know that root, so only the checksums of the replayed files show their damage.
+    if index.is_some_and(|index| index.get_committed().subtree_root == SubtreeRoot::UNKNOWN) {
+        (checkpoint.segments.par_iter())
+            .filter(|entry| entry.height < committed.version.height)
+            .try_for_each(|entry| entry.read_segment(directory).map(drop))?;
+    }
     if merged != *checkpoint {
         // The new files must not be lost while a manifest that lists them survives.
         directory.sync_entries()?;

@@ -1,6 +1,7 @@
 //! Copying a partition from a replica that keeps committing.
 
 use kiroa_storage::*;
+use kiroa_types::SubtreeRoot;
 
 use crate::harness::*;
 
@@ -80,6 +81,46 @@ fn empty_replica_copies_a_moving_source_and_then_follows_the_chain() {
         );
         replica.commit_through(130).unwrap();
         assert_eq!(Replica::open(&disk).unwrap().get_height(), 130);
+    }
+}
+
+/// Returns the root of a paged copy of `source` whose roots are unknown, as a split's child may get it.
+/// Before the load, a bit flips `distance` bytes before the end of its first segment file.
+fn copy_without_roots(source: &Replica, distance: Option<u64>) -> Result<SubtreeRoot> {
+    let (disk, options) = (MemoryDisk::new(), create_paged_setup(3).options);
+    let config = ReplicaConfig::new(CHAIN.identity, 3, Default::default());
+    let Opened::Empty(mut receiver) = open(share_disk(&disk), &config, &options, None)? else {
+        panic!("the empty directory has a state");
+    };
+    while let Some(request) = receiver.next_request() {
+        let mut piece = serve_request(source, &request);
+        match &mut piece {
+            TransferPiece::Segments { .. } => source.commit_through(source.get_height() + 1)?,
+            TransferPiece::Blocks { blocks, .. } => {
+                (blocks.iter_mut()).for_each(|it| it.1.subtree_root = SubtreeRoot::UNKNOWN)
+            }
+            _ => {}
+        }
+        receiver.accept(piece)?;
+    }
+    if let Some(distance) = distance {
+        let name = &list_segment_files(&disk)[0];
+        disk.corrupt_bit(
+            name,
+            (disk.export_files()[name].len() as u64 - distance) * 8,
+        );
+    }
+    Ok(receiver.finish()?.committed.subtree_root)
+}
+
+#[test]
+fn p1_damaged_copy_without_a_known_root_gives_no_other_root() {
+    let expected = copy_without_roots(&create_replica(17).1, None).unwrap();
+    for distance in (1..200).step_by(7) {
+        match copy_without_roots(&create_replica(17).1, Some(distance)) {
+            Ok(root) => assert_eq!(root, expected, "{distance}"),
+            Err(error) => assert!(matches!(error, StorageError::InvalidTransfer(_)), "{error}"),
+        }
     }
 }
 
