@@ -277,11 +277,13 @@ impl Coordinator {
         // Only the promotion of a learner depends on the shards, and selecting them takes time.
         let has_learner =
             (self.replicas.iter_partitions()).any(|it| !it.record().learners.is_empty());
+        let partition = self.replicas.iter_partitions().nth(index.into());
+        let has_leaving_replica = partition.is_some_and(|it| !it.target().leaving.is_empty());
+        // A shard that has not reported may lack a successor, but must not keep a demoted replica out.
+        let is_awaited = |&id: &u16| has_leaving_replica || self.health.get_status(id).is_some();
         let shards = has_learner.then(|| match self.select_shards().shards {
-            // Any shard may be the first to return, but one that has never reported says nothing.
-            shards if shards.is_empty() => Vec::from_iter(
-                (self.health.iter_members()).filter(|&it| self.health.get_status(it).is_some()),
-            ),
+            // Any shard may be the first to return.
+            shards if shards.is_empty() => self.health.iter_members().filter(is_awaited).collect(),
             shards => shards,
         });
         let shard_statuses = (shards.into_iter().flatten()).map(|it| self.health.get_status(it));

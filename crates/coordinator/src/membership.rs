@@ -33,7 +33,7 @@ pub(crate) struct MembershipContext<'a> {
     pub(crate) config_revision: u64,
     /// The revision of the live attempts as last published.
     pub(crate) attempts_revision: u64,
-    /// The latest status of each shard that gets work, or every known one while none does.
+    /// The latest status of each shard that gets work, or of those that may return while none does.
     pub(crate) shard_statuses: Vec<Option<&'a ShardStatus>>,
     pub(crate) admissions: &'a Admissions,
     pub(crate) is_leader_stopping: bool,
