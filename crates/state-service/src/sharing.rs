@@ -19,6 +19,8 @@ pub(crate) struct Sharing {
     partition: u16,
     replica: u16,
     unreachable: BTreeSet<NodeId>,
+    /// The replicas that have received buckets from this process as voters.
+    known_voters: BTreeSet<u16>,
 }
 
 impl Sharing {
@@ -27,6 +29,7 @@ impl Sharing {
             partition: identity.partition,
             replica: identity.replica,
             unreachable: BTreeSet::new(),
+            known_voters: BTreeSet::new(),
         }
     }
 
@@ -54,11 +57,15 @@ impl Sharing {
             .collect()
     }
 
-    /// As [`Self::list_peers`], with the learners: one disk may be too slow to read every bucket.
-    fn list_recipients(&self, record: Option<&MembershipRecord>) -> BTreeSet<u16> {
-        let learners = record.into_iter().flat_map(|it| &it.learners).copied();
+    /// As [`Self::list_peers`], with the demoted ones: one disk may be too slow to read every bucket.
+    /// A new learner has no state yet, and needs its link for the copy.
+    fn list_recipients(&mut self, record: Option<&MembershipRecord>) -> BTreeSet<u16> {
         let mut recipients = self.list_peers(record);
-        recipients.extend(learners.filter(|&it| self.is_reachable_peer(it)));
+        self.known_voters.extend(&recipients);
+        let learners = record
+            .into_iter()
+            .flat_map(|it| it.learners.intersection(&self.known_voters));
+        recipients.extend(learners.filter(|&&it| self.is_reachable_peer(it)));
         recipients
     }
 
@@ -74,7 +81,7 @@ impl Sharing {
 
     /// Sends the peers the `buckets` that this replica has read for the block at `height`.
     pub(crate) fn send_buckets(
-        &self,
+        &mut self,
         record: Option<&MembershipRecord>,
         height: u64,
         buckets: &Bytes,
@@ -95,16 +102,17 @@ mod tests {
     use crate::testing::create_membership;
 
     #[test]
-    fn reachable_learners_get_buckets_but_no_share_of_the_keys() {
-        let record = MembershipRecord {
-            learners: [3, 4].into(),
-            ..create_membership(0)
-        };
+    fn only_reachable_demoted_learners_get_buckets_and_no_share_of_the_keys() {
         let mut sharing = Sharing {
             partition: 0,
             replica: 0,
             unreachable: BTreeSet::new(),
+            known_voters: BTreeSet::new(),
         };
+        let mut record = create_membership(0);
+        record.set.voters.extend([3, 4]);
+        assert_eq!(sharing.list_recipients(Some(&record)), [1, 2, 3, 4].into());
+        (record.set.voters, record.learners) = ([0, 1, 2].into(), [3, 4, 5].into());
         sharing.set_reachability(sharing.get_node(4), false);
         assert_eq!(sharing.list_recipients(Some(&record)), [1, 2, 3].into());
         assert_eq!(sharing.list_peers(Some(&record)), [1, 2].into());
