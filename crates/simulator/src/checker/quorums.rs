@@ -259,6 +259,8 @@ impl Checker {
                 builds.any(
                     |&build| self.logs.recovered_builds.contains(&(version, build))
                         || self.is_durable_everywhere(layout, version, build)
+                        // A child copies its parents' commits, and need never report them as uncommitted.
+                        || self.is_durable_everywhere(commit.layout, version, build)
                 ),
                 "P3",
                 "{quorum} are a quorum, but have synced committed version {version} only from builds that did not commit"
