@@ -22,3 +22,4 @@ takes three times the expected time ends the throttle, and [so does a stall](fai
 **Cost.** Blocks miss 300 ms during the throttle and the pause. Children that follow within 1 s see no change.
 
 **What remains.** The throttle begins once every child is verified. A first copy that is slower than the load never gets there, as the simulator showed with pieces of 256 bytes.
+In a model-run test on processes, eight splits whose children were all too slow got no throttle within 90 s. By reading, it needs two finished measurements, and an unthrottled one has no deadline. No fix was tried.

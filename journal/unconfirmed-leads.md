@@ -35,6 +35,13 @@ Model-run tests of `71430b70` left the first three groups, and tests of the late
 - In history seed 882005, a coordinator hung in `execv` beside the recorder's thread pauser (seen once).
 - `check_history.py` considers only the number of retained versions. Under `--paged` their byte limit comes first, so it reports a true `not_retained` as a violation (seed 882003).
 
+## After the fixes to `06279b78`
+
+- Three passing histories (seeds 94024, 95024 and 95029) had 8 s without a commit while a majority ran, on an overloaded host.
+- Lagging children of a split fell to 1 or 2 blocks a second, even after the load had ended.
+- A running replica does not repair an intact `identity` of format 4 that is copied into its directory of format 5.
+- A backup's hold on the log lapses if the write of `head` hangs, or if the replica that holds it is lost.
+
 ## Tests that became looser or narrower
 
 Second readers compared the tests that the fixes changed with their earlier forms, by reading. They judged the others as strict or stricter, but one only skimmed the commits on memory, slow links and
