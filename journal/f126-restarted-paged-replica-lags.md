@@ -31,5 +31,6 @@ The buckets of preloaded batches have no height, so they are still imported on a
 
 **Regression.** At first every learner got buckets. In a model-run test of paged state, they took a new replica's link of 2 MB/s from its first copy, which needed 98 s or more instead of 61 to 67.
 A peer does not know which learner has a state, so it now sends them only to those that it has seen vote.
+That copy still takes over 100 s, as at `76f4faac`. The builds that needed 61 to 67 s all [dropped heartbeats](heartbeats-fill-a-slow-link.md), which was withdrawn; the link between the two was not traced.
 
 **Cost.** A demoted replica receives about 290 bytes for each cold key, even if it was emptied. A peer that has restarted since the demotion sends it none.

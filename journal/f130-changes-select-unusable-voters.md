@@ -26,7 +26,8 @@ A shard of `71430b70` lists no learner, so it delays no promotion, as in that re
 
 A further model-run test paused the only shard: no shard then had work, so the condition held trivially. While none has work, every shard that has reported to this leader now counts (`new_replica_waits_for_the_shards_while_none_is_reachable`).
 Counting the others too was a third regression: after a restart without shards, a demoted replica stayed a learner (`demoted_replica_votes_again_after_a_restart_while_no_shard_runs`).
-Ignoring them always let a successor vote right after an election, before a distant shard's first status. They now count while a replica is leaving (`successor_waits_for_the_first_status_of_a_shard_after_a_restart_of_the_leader`).
+Ignoring them always let a successor vote right after an election, before a distant shard's first status. Counting them while a replica is leaving missed an increase, and kept a demoted replica out after a move.
+They now count for the first 2 s of an epoch (`new_replica_waits_for_the_first_status_of_a_shard_after_a_restart_of_the_leader`).
 The cause of this series stays: `cluster.toml` does not record the revision that added a replica.
 
 **Tests.** `demoted_replica_of_four_votes_again_after_a_restart_although_a_shard_lacks_a_revision`, its twin with three, `replicas_that_raise_the_majority_vote_only_once_the_shards_have_their_addresses`,

@@ -17,6 +17,8 @@ A poll then passed 75 ms after the last one. The simulated runs committed, with 
 
 A payload is always 50 ms in flight on such a link, so that was no evidence of a queue. Why real TCP gains nothing was not traced; the replicas alternated between reachable and unreachable.
 
+A later test found a possible gain that the withdrawal gives up: a [first copy](f126-restarted-paged-replica-lags.md) at 2 MB/s took 60 to 64 s with the change, and over 100 s without.
+
 **Rejected.** Holding each heartbeat until the last one is acknowledged: on a distant link that delays every update. Heartbeats that list only changes were not built.
 
 **Test.** `blocks_commit_if_each_replica_has_200_kilobits_a_second` is expected to fail.

@@ -87,6 +87,8 @@ pub struct Coordinator {
     has_probe_job: bool,
     /// The epoch that `health`, `pipeline` and `requests` belong to, while this coordinator leads it.
     led_epoch: Option<u64>,
+    /// When `led_epoch` last changed.
+    led_since: Timestamp,
     /// The replicas of the layout in which this coordinator elects.
     replicas: Replicas,
     /// Present while `cluster.toml` has a later layout.
@@ -137,6 +139,7 @@ impl Coordinator {
             is_removed: false,
             has_probe_job: false,
             led_epoch: None,
+            led_since: Timestamp::ZERO,
             replicas: Replicas::new(topology),
             split: None,
             parent_nodes: Vec::new(),
@@ -277,10 +280,9 @@ impl Coordinator {
         // Only the promotion of a learner depends on the shards, and selecting them takes time.
         let has_learner =
             (self.replicas.iter_partitions()).any(|it| !it.record().learners.is_empty());
-        let partition = self.replicas.iter_partitions().nth(index.into());
-        let has_leaving_replica = partition.is_some_and(|it| !it.target().leaving.is_empty());
-        // A shard that has not reported may lack a successor, but must not keep a demoted replica out.
-        let is_awaited = |&id: &u16| has_leaving_replica || self.health.get_status(id).is_some();
+        // A shard's first status may be in flight, but a stopped one must not keep a demoted replica out.
+        let is_new_epoch = self.now < self.led_since + TIMING.demotion_timeout;
+        let is_awaited = |&id: &u16| is_new_epoch || self.health.get_status(id).is_some();
         let shards = has_learner.then(|| match self.select_shards().shards {
             // Any shard may be the first to return.
             shards if shards.is_empty() => self.health.iter_members().filter(is_awaited).collect(),
@@ -503,6 +505,7 @@ impl Coordinator {
             self.health.clear_evidence();
         }
         if std::mem::replace(&mut self.led_epoch, led_epoch) != led_epoch {
+            self.led_since = self.now;
             if !self.is_evidence_kept {
                 self.health.clear_evidence();
             }

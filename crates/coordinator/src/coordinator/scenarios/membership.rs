@@ -618,19 +618,24 @@ fn new_replica_waits_for_the_shards_while_none_is_reachable() {
 }
 
 #[test]
-fn successor_waits_for_the_first_status_of_a_shard_after_a_restart_of_the_leader() {
-    let mut fixture = start_leader("v");
-    fixture.start_replicas(".e");
-    fixture.set_target(&[1]);
-    fixture.shard_revision = None;
-    fixture.restart_coordinator();
-    let (peer, is_reachable) = (SHARD, false);
-    fixture.send_input(
-        fixture.coordinator.now,
-        Input::Reachability { peer, is_reachable },
-    );
-    fixture.run_milliseconds(5000);
-    assert_eq!(fixture.list_voters(), [0]);
+fn new_replica_waits_for_the_first_status_of_a_shard_after_a_restart_of_the_leader() {
+    for (replicas, target) in [(".e", &[1][..]), (".ee", &[0, 1, 2])] {
+        let mut fixture = start_leader("v");
+        fixture.start_replicas(replicas);
+        fixture.set_target(target);
+        fixture.shard_revision = None;
+        fixture.restart_coordinator();
+        let (peer, is_reachable) = (SHARD, false);
+        fixture.send_input(
+            fixture.coordinator.now,
+            Input::Reachability { peer, is_reachable },
+        );
+        fixture.run_milliseconds(1900);
+        assert!(fixture.is_active());
+        fixture.shard_revision = Some(0);
+        fixture.run_milliseconds(5000);
+        assert_eq!(fixture.list_voters(), [0], "{target:?}");
+    }
 }
 
 #[test]
